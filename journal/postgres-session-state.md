@@ -1,5 +1,7 @@
 # A proxy client's session state
 
+The names of the user's own settings are no longer guessed: [the operator declares them](postgres-declared-settings.md).
+
 ## The problem
 Clients share PostgreSQL's sessions, so the proxy carries each one's settings from transaction to transaction. It guessed from a function's text what that had set, and whether `currval` was safe. Three checks in a row found wrong answers in those guesses.
 

@@ -45,7 +45,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | open |
 |  | [A lock serves waiters that are older than the head of its queue in order of arrival, so the oldest can come last](older-waiter-is-served-after-a-younger.md) | open |
-|  | [If a transaction aborts before a request's response, the PostgreSQL proxy refuses that process's unmarked writes: for 10 s, or until it ends if the request's `COMMIT` had succeeded](one-abort-refuses-a-programs-other-writes.md) | open |
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | open |
 |  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
@@ -53,13 +52,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
 |  | [The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`](postgres-orm-read-after-commit-is-refused.md) | open |
-|  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | open |
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
-|  | [Through the PostgreSQL proxy, a session setting that dynamic SQL makes ends with its transaction if no statement, code or small table spells its name](postgres-setting-that-nothing-spells.md) | open |
 |  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | open |
-|  | [Reads that you choose to leave unlocked, in PostgreSQL or Java, can see half of a transaction](postgres-unlocked-read-sees-half-a-commit.md) | open |
-|  | [Through the PostgreSQL proxy, a setting of your own reads as empty, not as null, if another client of the same transaction has made it](postgres-unset-setting-reads-as-empty.md) | open |
-|  | [Without `amalgam.unjoined_writes = refused`, a request that goes on after an error, its own `ROLLBACK` or a restart of the PostgreSQL proxy can commit a write by itself](postgres-write-after-a-failed-join.md) | open |
 |  | [If most of a group lose power within a second of a reader's commit, `outcome` says "aborted, or changed nothing"](power-loss-erases-a-readers-commit.md) | open |
 |  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | open |
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
@@ -98,6 +92,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java pool serves a table that another client has refilled, or restored alone in MariaDB](java-refilled-table-goes-unnoticed.md) | bound |
 |  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | bound |
 |  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | bound |
+|  | [Through the PostgreSQL proxy, an undeclared setting that only hidden SQL sets and reads ends with its transaction](postgres-hidden-setting-is-not-declared.md) | bound |
+|  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | bound |
+|  | [Reads that you choose to leave unlocked, in PostgreSQL or Java, can see half of a transaction](postgres-unlocked-read-sees-half-a-commit.md) | bound |
 | S4 | [A host that has missed several removals believes the removed keys](stale-host-believes-removed-keys.md) | bound |
 | G5 | [Three bad disks of four can lose a commit unnoticed](three-bad-disks-across-reboots.md) | bound |
 | S5 | [A server that lied about its own callers could keep their cycle at other servers standing](a-called-server-can-shield-a-cycle.md) | fixed |
@@ -546,6 +543,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |
 | H16 | [On a busy host, a transaction could wait over 5 s to begin while newer ones passed it](old-waiters-begin-last.md) | fixed |
 |  | [During an upgrade, an owner of the earlier release misreads an idempotent request's result](older-owner-misreads-a-saved-result.md) | fixed |
+|  | [If a transaction aborted before a request's response, the PostgreSQL proxy refused that process's unmarked writes: for 10 s, or until it ended](one-abort-refuses-a-programs-other-writes.md) | fixed |
 |  | [After one joined request aborts, the proxy refuses unrelated writes on that pooled connection until `--timeout` has passed or it joins again.](one-abort-stops-plain-writes-for-a-minute.md) | fixed |
 |  | [Word that one damaged record was needless let the cleaner erase the last copy of another](one-answer-wrote-off-every-hole.md) | fixed |
 |  | [One client whose work waited for locks could have its host refuse the work of others](one-client-throttles-its-host.md) | fixed |
@@ -688,6 +686,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The proxy listened on any address, although it has no TLS](postgres-proxy-listens-anywhere.md) | fixed |
 |  | [Workers that took jobs with `FOR UPDATE SKIP LOCKED` deadlocked](postgres-queue-workers-deadlock.md) | fixed |
 |  | [Five rare kinds of read took no lock](postgres-rare-reads-take-no-lock.md) | fixed |
+|  | [Through the PostgreSQL proxy, a request's read after its joined `COMMIT` kept no lock, so its owner could commit having seen half of a transfer](postgres-read-after-the-commit-keeps-no-lock.md) | fixed |
 |  | [A function that copied a table and then dropped it lost a committed row](postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](postgres-read-before-truncate.md) | fixed |
 |  | [A `READ ONLY` transaction could delete rows and move sequences](postgres-read-only-block-commits-a-delete.md) | fixed |
@@ -706,6 +705,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A single table that was restored from an older dump was served](postgres-restored-table-goes-unnoticed.md) | fixed |
 |  | [A database that went back to before any service was taken as it was by a new one](postgres-restored-to-before-any-service.md) | fixed |
 | H20 | [A retired name could never be used again for PostgreSQL](postgres-retired-name.md) | fixed |
+|  | [A write through the PostgreSQL proxy within `transact` that joined nothing committed on every try](postgres-retry-repeats-an-unjoined-write.md) | fixed |
 |  | [The PostgreSQL proxy refused `ROLLBACK TO`, so no nested block of a driver or an ORM could outlive an error](postgres-rollback-to-is-refused.md) | fixed |
 |  | [A statement that failed after a handler's own savepoint freed its locks unnoticed](postgres-savepoint-shows-a-mix.md) | fixed |
 |  | [`SET search_path TO "default"` reset the path](postgres-schema-named-default-is-ignored.md) | fixed |
@@ -717,6 +717,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A committed `nextval` was given again after a crash of PostgreSQL](postgres-sequence-repeats-a-committed-number.md) | fixed |
 |  | [One transaction's role, tenant, seed or advisory lock reached the next on its connection](postgres-session-state-reaches-other-clients.md) | fixed |
 |  | [A `SET` or `RESET` was dropped after a function had changed that setting, and the next call inherited the function's](postgres-set-after-a-function-is-ignored.md) | fixed |
+|  | [Through the PostgreSQL proxy, a session setting that dynamic SQL made ended with its transaction if no statement, code or small table spelled its name](postgres-setting-that-nothing-spells.md) | fixed |
 | H10 | [A cycle through a row's sharer was not seen while its writer still waited for the table](postgres-sharer-behind-a-scan.md) | fixed |
 | H10 | [A cycle through a row's second sharer is not seen if no key names the row](postgres-sharer-without-a-key.md) | fixed |
 |  | [With warnings turned off, a vote was cast that no standby had](postgres-silent-standby.md) | fixed |
@@ -724,6 +725,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | W2 | [SQL that ran after the response committed in part](postgres-sql-after-the-response.md) | fixed |
 |  | [A function with a `BEGIN ATOMIC` body made every scan lock its tables](postgres-sql-function-locks-unread-tables.md) | fixed |
 |  | [A statement that was sent again stored an old time](postgres-stale-time-strings.md) | fixed |
+|  | [The PostgreSQL adapter served a dump that was only partly loaded, if it did not recognize the loader](postgres-stalled-load-is-served.md) | fixed |
 | W7 | [A statement began after its abort, and made a false victim](postgres-statement-after-its-abort.md) | fixed |
 |  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](postgres-stranded-commit-is-forgotten.md) | fixed |
 | S7 | [Any user of a database could keep its service from starting, with one `PREPARE`](postgres-strangers-entry.md) | fixed |
@@ -738,12 +740,15 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An unlocked PostgreSQL statement missed a commit in an inheriting table, or one that a partition's trigger reads](postgres-unlocked-read-misses-an-heir.md) | fixed |
 |  | [A crash emptied an unlogged table, and so undid half of a commit](postgres-unlogged-table-loses-a-commit.md) | fixed |
 |  | [What an operator, a cast or a domain read in PostgreSQL was not locked](postgres-unnamed-calls.md) | fixed |
+|  | [Through the PostgreSQL proxy, a setting of your own read as empty or as null, depending on what other clients had made](postgres-unset-setting-reads-as-empty.md) | fixed |
 |  | [An upsert that gave a row a key which it had found absent could never commit](postgres-upsert-is-blamed-on-an-outsider.md) | fixed |
 |  | [A cycle through a row's second sharer stood if its writer was an upsert, or its table had a trigger](postgres-upsert-names-no-row.md) | fixed |
+|  | [After `VACUUM FULL`, the PostgreSQL adapter served nothing until the administrator's `psql` had left](postgres-vacuum-full-closes-the-service.md) | fixed |
 |  | [Some sound statements failed through the proxy, and a text with a late syntax error committed its start](postgres-valid-statements-fail.md) | fixed |
 |  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](postgres-victim-without-its-cycle.md) | fixed |
 |  | [A commit at a former primary was acknowledged after its successor had been found to lack nothing](postgres-vote-overtaken-by-a-failover.md) | fixed |
 |  | [With unlocked reads, a client that asked for `SERIALIZABLE` got `READ COMMITTED`](postgres-weaker-level-than-asked-for.md) | fixed |
+|  | [A request that went on after an error, its own `ROLLBACK` or a restart of the PostgreSQL proxy could commit a write by itself](postgres-write-after-a-failed-join.md) | fixed |
 |  | [A request that went on, unaware of its abort, committed a write through the PostgreSQL proxy: after 10 s, or on a new connection without a pool](postgres-write-long-after-an-abort.md) | fixed |
 |  | [A writer that turned out to need its whole table was passed by later scans](postgres-writer-queues-twice.md) | fixed |
 |  | [A power loss at NATS loses events that the relay has deleted](power-loss-at-nats-loses-events.md) | fixed |

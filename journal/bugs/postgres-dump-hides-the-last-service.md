@@ -19,7 +19,7 @@ Among rows of one age the heir's counts, and otherwise any other service's.
 A service that took over under an earlier version is no heir, so it needs `Database::taken_over_from` once after such a load.
 
 ## Tests
-`nor_after_the_database_was_loaded_from_a_dump` and `an_heir_needs_no_second_word_for_a_database_that_was_loaded_from_a_dump`. They write the rows anew in one transaction, and do not run `pg_dump`.
+`nor_after_the_database_was_loaded_from_a_dump` and `an_heir_need_not_take_over_again_a_database_that_was_loaded_from_a_dump`. They write the rows anew in one transaction, and do not run `pg_dump`.
 
 ## An independent check
 A dump of single inserts gives the rows their order on the disk as their ages. With the heir's row deleted and the first service's made the youngest, that service was kept out only by [the mark in its log](postgres-predecessor-on-an-old-disk.md).

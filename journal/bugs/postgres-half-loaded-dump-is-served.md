@@ -16,3 +16,6 @@ A table that was made by hand without the key must get one.
 
 ## Tests
 `a_service_that_starts_while_a_dump_is_loaded_serves_no_empty_table`.
+
+## Since then
+The service no longer looks for loaders. [The operator says when a load is over](../postgres-loads.md).

@@ -9,7 +9,7 @@ note: >
 Left by [the fix for its hang](postgres-orm-read-after-commit-hangs.md).
 
 ## How it shows
-With SQLAlchemy's defaults, `session.commit()` returns the connection to its pool, and the next use of an object reads its row again. That fails after 2 s, and the error names the ways out.
+With SQLAlchemy's defaults, `session.commit()` returns the connection to its pool, and the next use of an object reads its row again. A joining connection [reads no table outside a join](../postgres-unjoined-writes.md), so that fails at once, and the error names the ways out.
 
 ## Why no fix exists
 In one history that read is the request's own, whose response waits for it. In the other the request is slow to respond, and the pool has given its connection to a thread that reads the same row. The proxy gets the same bytes at the same times, and no response has arrived in either.

@@ -16,3 +16,6 @@ A process that mixes joined requests with other writes must mark those as `allow
 
 ## Tests
 `a_requests_write_on_a_new_connection_does_not_commit_by_itself` and `a_request_that_goes_on_after_an_error_commits_nothing_on_any_connection_of_its_pool`.
+
+## Since then
+That fix and its tests have been replaced: [a connection says at its login that it joins](../postgres-unjoined-writes.md). The tests are `the_rest_of_a_request_neither_reads_nor_writes` and `a_statement_after_the_commit_does_not_wait_for_its_own_request`.

@@ -16,3 +16,6 @@ In a pool that also does unjoined writes, those wait up to 2 s, and can be refus
 
 ## Tests
 `a_requests_second_commit_does_not_commit_by_itself`, and `a_connection_whose_request_was_answered_may_write_by_itself`.
+
+## Since then
+That fix and its tests have been replaced: [a connection says at its login that it joins](../postgres-unjoined-writes.md). The tests are `the_rest_of_a_request_neither_reads_nor_writes` and `a_statement_after_the_commit_does_not_wait_for_its_own_request`.

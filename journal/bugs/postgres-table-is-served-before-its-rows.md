@@ -18,3 +18,6 @@ One more query each second. After a load, another role's open `psql` keeps the s
 
 ## Tests
 `a_table_is_not_served_before_a_load_has_filled_it`.
+
+## Since then
+The service no longer looks for loaders. [The operator says when a load is over](../postgres-loads.md).

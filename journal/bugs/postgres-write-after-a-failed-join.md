@@ -1,23 +1,15 @@
 ---
-state: open
-kind: wrong answer
-note: >
-  So can any whose process the proxy cannot see, on a new connection.
+state: fixed
 ---
-# Without `amalgam.unjoined_writes = refused`, a request that goes on after an error, its own `ROLLBACK` or a restart of the PostgreSQL proxy can commit a write by itself
+# A request that went on after an error, its own `ROLLBACK` or a restart of the PostgreSQL proxy could commit a write by itself
 
 Left by [the fix for requests that hear nothing](postgres-write-long-after-an-abort.md).
 
-## How it shows
-- A request is told that its join has failed, or itself rolls back. It writes again without a join: over 10 s later, or on a new connection once the first has closed.
-- The proxy restarts between a request's join and such a write, and so has forgotten the join.
-- The same 10 s also hold for a request that has heard nothing, if Linux does not show the proxy its process, unless its connection is still open and the writing one has joined too. They hold for all until an upgrade from 0.2.0 is finalized.
+## The cause
+The proxy took a write for the rest of a request only for 10 s after a failed join, only in the same process, and only until its own restart. In one history such a write is the rest of the request, and in the other a timer's. The proxy gets the same bytes.
 
-## Why it is open
-In one history, that write is the rest of the request. In the other it is a timer's, or records the failure. The proxy gets the same bytes, and no response is reported once a transaction has aborted.
-To refuse it for good would end the plain writes of a program at its first deadlock or broken constraint. After a restart, it would refuse every migration too.
-
-Only the service can tell them apart. With `amalgam.unjoined_writes = refused`, as in the manual, neither commits unless it is marked.
+## The fix
+[The connection says at its login that it joins](../postgres-unjoined-writes.md), and no other may. With `refused` it then writes nothing outside a join, whatever came before.
 
 ## Tests
-`a_request_that_ignores_its_failure_commits_nothing_by_itself` and `a_request_that_outlasts_its_rollback_and_abort_commits_nothing_by_itself` are expected to fail.
+`a_request_that_ignores_its_failure_commits_nothing_even_after_a_restart_of_the_proxy`, `the_rest_of_a_request_neither_reads_nor_writes` and `only_a_connection_that_has_said_so_at_its_login_may_join`.

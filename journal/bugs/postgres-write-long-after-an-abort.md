@@ -25,3 +25,6 @@ And one abort between a join's end and its response [refuses that process's unma
 
 ## Tests
 `a_request_that_outlasts_its_abort_commits_nothing_by_itself`. As an expected failure it had let its request respond first, so that its write was no part of one. The request now stays unanswered, as in `a_requests_second_commit_does_not_commit_by_itself`.
+
+## Since then
+That fix and its tests have been replaced: [a connection says at its login that it joins](../postgres-unjoined-writes.md). The tests are `the_rest_of_a_request_neither_reads_nor_writes` and `a_statement_after_the_commit_does_not_wait_for_its_own_request`.

@@ -20,3 +20,6 @@ Found by an independent check.
 **Kind (a) is fixed:** the proxy remembers each connection's last join after its abort. The test is `a_requests_second_commit_does_not_commit_by_itself`.
 
 **Kind (b) is [fixed too](postgres-second-commit-on-a-new-connection.md).**
+
+## Since then
+That fix and its tests have been replaced: [a connection says at its login that it joins](../postgres-unjoined-writes.md). The tests are `the_rest_of_a_request_neither_reads_nor_writes` and `a_statement_after_the_commit_does_not_wait_for_its_own_request`.

@@ -46,6 +46,9 @@ pub struct Args {
     /// Abort a driver's transaction after this long, unless it has joined another, which has its own deadline
     #[arg(long, default_value_t = 60, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400))]
     timeout: u64,
+    /// Declare a setting of your own that clients or stored code use, such as app.tenant. Repeat it for each
+    #[arg(long = "setting", value_name = "NAME", value_delimiter = ',')]
+    settings: Vec<String>,
     /// Let this service be the database's first. HOST is the one for which the database was made
     #[arg(long, value_name = "NAME@HOST")]
     adopted_by: Option<String>,
@@ -85,6 +88,9 @@ async fn serve(args: Args) -> Result<()> {
 impl Args {
     fn database(&self) -> Result<Database> {
         let mut database = Database::new(&self.database)?.with_connections(self.connections.into());
+        for name in &self.settings {
+            database = database.with_setting(name.trim())?;
+        }
         if let Some(service) = &self.adopted_by {
             database = database.adopted_by(service);
         }

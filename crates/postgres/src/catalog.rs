@@ -5,6 +5,7 @@ use tokio_postgres::types::Type;
 
 use crate::{
     connection::{Connection, Trouble},
+    declared::read_by_tree,
     shape::{OnConflict, Shape, Verb},
     values::{Class, literal},
 };
@@ -30,6 +31,13 @@ const RESTS_ON_CODE: &str = "(
         AND refobjid >= 16384 AND (classid, objid) IN (
             SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
             SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid)))";
+
+/// The parsed code of its defaults and checks.
+const TREES: &str = "concat(
+    (SELECT string_agg(adbin::text, ' ') FROM pg_attrdef WHERE adrelid = t.oid),
+    (SELECT string_agg(conbin::text, ' ') FROM pg_constraint WHERE conrelid = t.oid),
+    (SELECT string_agg(typdefaultbin::text, ' ') FROM pg_type
+     WHERE oid IN (SELECT atttypid FROM pg_attribute WHERE attrelid = t.oid AND atttypid >= 16384)))";
 
 /// A column has no type here if equal values may differ in spelling, or if a statement does not show its value.
 /// An index that is still being built counts for `is_in_key`, and is no key yet. Nor is one that tells
@@ -113,7 +121,11 @@ impl Table {
         let Some(row) = rows.first() else { return Ok(None) };
         let list = |name| row.get::<_, Option<Vec<String>>>(name).unwrap_or_default();
         let (names, keys) = (list("names"), list("keys"));
-        if names.is_empty() {
+        // The proxy refuses an undeclared setting once it has found all of a statement's code.
+        let reads_undeclared = connection.declared.as_ref().is_some_and(|declared| {
+            read_by_tree(row.get("trees")).any(|it| it.is_none_or(|it| !declared.allows(&it)))
+        });
+        if names.is_empty() || reads_undeclared {
             return Ok(None);
         }
         let (types, numbers): (Vec<u32>, Vec<i16>) = (row.get("types"), row.get("numbers"));
@@ -172,6 +184,7 @@ fn question(shape: &Shape) -> String {
         Verb::Select => ("NULL::bool".into(), "true".into()),
         _ => (triggers(shape), writes_are_plain()),
     };
+    let trees = if shape.verb == Verb::Select { "''" } else { TREES };
     let rights = if shape.verb == Verb::Insert { "INSERT" } else { "UPDATE, DELETE" };
     format!(
         "SELECT t.oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, columns.*, keys.*,
@@ -179,7 +192,7 @@ fn question(shape: &Shape) -> String {
                  WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS root,
                 coalesce(pg_partition_root(t.oid)::oid, t.oid) AS root_id,
                 CASE WHEN relkind = 'p' OR relrowsecurity THEN false ELSE {after_the_lock} END AS after_the_lock,
-                {is_aggregated} AS is_aggregated,
+                {is_aggregated} AS is_aggregated, {trees} AS trees,
                 EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t.oid AND tgdeferrable) AS can_defer,
                 has_table_privilege(t.oid, '{rights}') AS can_lock, {RESTS_ON_CODE} AS rests_on_code,
                 EXISTS (SELECT FROM pg_proc WHERE proname = ANY({calls}) AND oid >= 16384) AS calls_code

@@ -10,6 +10,7 @@ use tokio_postgres::Row;
 
 use crate::{
     connection::{Connection, Trouble},
+    declared::read_by_tree,
     lexer::{Kind, Lexeme, lex},
     query::Query,
     sql::words,
@@ -69,6 +70,8 @@ pub struct Code {
     pub sources: Vec<String>,
     /// All names in those, and in the statement.
     pub names: BTreeSet<String>,
+    /// The settings that parsed code reads. Nothing for one whose name it computes.
+    pub settings_read: BTreeSet<Option<String>>,
     /// It has a function of the user's.
     pub has_functions: bool,
     /// The same, without the triggers that are left for the end.
@@ -129,6 +132,7 @@ impl Code {
                 let source: String = row.get(0);
                 words.extend(names_in(&source).chain(words_in(&source)));
                 ids.extend(ids_in(row.get(1)));
+                code.settings_read.extend(read_by_tree(row.get(1)));
                 code.has_row_marks |= row.get::<_, &str>(1).contains("{ROWMARKCLAUSE");
                 code.add(source);
             }

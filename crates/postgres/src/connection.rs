@@ -19,9 +19,9 @@ use tokio_postgres::{
 };
 
 use crate::{
-    Task, dial,
-    heard::Pooled,
-    history, lock,
+    Task,
+    declared::Declared,
+    dial, history, loads, lock,
     raw::{Raw, Step},
     reasons::{describe, reason},
     report::Report,
@@ -85,6 +85,8 @@ pub enum Trouble {
     Driver(tokio_postgres::Error),
     /// It does not answer, or cannot serve for now.
     Away(&'static str),
+    /// A dump has been loaded into it, and the operator has not said that the load is over.
+    Loading,
     /// It will not do until somebody mends it.
     Unfit(String),
     /// Another service has it.
@@ -111,6 +113,12 @@ impl fmt::Display for Trouble {
             Self::Sql(report) => report.fmt(f),
             Self::Driver(error) => f.write_str(&describe(error)),
             Self::Away(why) => f.write_str(why),
+            Self::Loading => write!(
+                f,
+                "public.amalgam_commits has been loaded from a dump, which may not be whole yet. Once the load \
+                 has ended without an error, run this in PostgreSQL itself: {}",
+                loads::LOAD_IS_OVER
+            ),
             Self::Unfit(why) | Self::Taken(why) | Self::Refused(_, why) => f.write_str(why),
         }
     }
@@ -142,6 +150,7 @@ pub struct Address {
     pub latest_server: LatestServer,
     pub timelines: Arc<Timelines>,
     pub era: Era,
+    pub declared: Option<Declared>,
     /// Why a database without the table of commits will not do. Nothing if it is to get one.
     pub needs_table: Option<String>,
 }
@@ -189,7 +198,7 @@ pub struct Connection {
     era: (u64, Era),
     statements: Mutex<HashMap<String, Statement>>,
     pub tables: stamps::Tables,
-    pub heard: Mutex<Pooled>,
+    pub declared: Option<Declared>,
     /// The role that a handler's statements have at first, if that is not the login role.
     pub role: Option<String>,
     pub isolation: String,
@@ -246,6 +255,9 @@ impl Address {
             )));
         }
         client.batch_execute(OWN_WAYS).await?;
+        if let Some(declared) = &self.declared {
+            declared.introduce(&client).await?;
+        }
         let row = client.query_typed_one(GREETING, &[]).await?;
         let origin: String = row.get("origin");
         if row.get("is_standby") {
@@ -305,7 +317,7 @@ impl Address {
             latest_server,
             statements,
             tables: Default::default(),
-            heard: Default::default(),
+            declared: self.declared.clone(),
             role,
             isolation,
             owes_begin: false.into(),
@@ -365,7 +377,6 @@ impl Connection {
     pub async fn reset(&self) -> bool {
         self.owes_begin.store(false, Relaxed);
         if !self.needs_reset.swap(false, Relaxed) {
-            lock(&self.heard).part(&[]);
             return true;
         }
         let Ok(random) = getrandom::u64() else { return false };
@@ -375,15 +386,7 @@ impl Connection {
             self.own_settings()
         );
         self.is_role_unknown.store(false, Relaxed);
-        if !promptly(self.texts(&script)).await.is_ok_and(|rows| rows.len() == 1) {
-            return false;
-        }
-        let question = lock(&self.heard).question();
-        let left = match question {
-            Some(question) => promptly(self.texts(&question)).await,
-            None => Ok(Vec::new()),
-        };
-        left.map(|it| lock(&self.heard).part(&it.concat())).is_ok()
+        promptly(self.texts(&script)).await.is_ok_and(|rows| rows.len() == 1)
     }
 
     /// The script that gives a running transaction the settings with which it began.

@@ -22,6 +22,7 @@ use tokio_postgres::{Client, Row, error::SqlState};
 use crate::{
     adapter::Adapter,
     connection::{Connection, Trouble, promptly},
+    loads::LOAD_IS_OVER,
     names::{identity_of, position_of, txn_of},
     promises::{Keeper, Promise},
     reasons::describe,
@@ -103,7 +104,7 @@ pub async fn make_table(client: &Client, refusal: Option<&str>) -> Result<(), Tr
         }
         None => refusal.map_or(Ok(()), |why| Err(Trouble::Unfit(why.to_owned())))?,
     }
-    client.batch_execute(TABLE).await.map_err(|error| match error.code().map(|it| it.code()) {
+    client.batch_execute(&format!("{TABLE}; {LOAD_IS_OVER}")).await.map_err(|error| match error.code().map(|it| it.code()) {
         Some("42501" | "3F000") => Trouble::Unfit(format!(
             "the adapter cannot make its table: {}. Run `{TABLE}`, and grant the service's login \
              role SELECT, INSERT and DELETE on it",

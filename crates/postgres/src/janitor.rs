@@ -81,7 +81,9 @@ pub async fn run(adapter: &Adapter) {
             std::mem::replace(&mut complaint, swept.as_ref().err().map(Trouble::to_string));
         match &swept {
             _ if complaint == former => {}
-            Err(trouble @ Trouble::Unfit(_)) => tracing::error!(%trouble, "refusing the database"),
+            Err(trouble @ (Trouble::Unfit(_) | Trouble::Loading)) => {
+                tracing::error!(%trouble, "refusing the database")
+            }
             Err(trouble) => tracing::warn!(%trouble, "waiting for PostgreSQL"),
             Ok(_) => {}
         }
@@ -92,7 +94,7 @@ pub async fn run(adapter: &Adapter) {
         }
         let pause = match swept {
             Ok(true) => PERIOD,
-            Err(Trouble::Unfit(_)) => UNFIT_PAUSE,
+            Err(Trouble::Unfit(_) | Trouble::Loading) => UNFIT_PAUSE,
             _ => PAUSE,
         };
         _ = timeout(pause, adapter.promises.chores.notified()).await;

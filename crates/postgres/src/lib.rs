@@ -15,9 +15,9 @@
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `patience` | limits the waits that PostgreSQL does not see |
 //! | `connection`, `dial`, `socket`, `raw`, `query` | talk to PostgreSQL |
-//! | [`proxy`], `settings`, `savepoints`, `unjoined` | serve drivers in any language over PostgreSQL's own protocol |
+//! | [`proxy`], `settings`, `declared`, `savepoints`, `unjoined` | serve drivers in any language over PostgreSQL's own protocol |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
-//! | `history`, `restores`, `timelines`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
+//! | `history`, `restores`, `loads`, `timelines`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
 //! | `watch`, `lookout`, `sharers`, `bypassers` | show the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
@@ -30,14 +30,15 @@ mod claims;
 mod code;
 mod connection;
 mod control;
+mod declared;
 mod dial;
 mod effects;
-mod heard;
 mod history;
 mod janitor;
 mod keyed;
 mod keys;
 mod lexer;
+mod loads;
 mod locking;
 mod lookout;
 mod names;
@@ -81,7 +82,7 @@ use std::{convert::Infallible, path::Path, sync::Arc};
 use amalgam::{Bytes, Error, Result, Style, TxnId, server};
 pub use tokio_postgres::{self, Row};
 
-use self::adapter::Handler;
+use self::{adapter::Handler, declared::Declared};
 pub use self::{
     adapter::Postgres,
     sql::{Sql, Unlocked},
@@ -97,6 +98,8 @@ pub struct Database {
     adopter: Option<String>,
     predecessor: Option<String>,
     locks_reads: bool,
+    /// Nothing if any setting may be used, as in a handler.
+    declared: Option<Declared>,
 }
 
 impl Database {
@@ -112,6 +115,7 @@ impl Database {
             adopter: None,
             predecessor: None,
             locks_reads: true,
+            declared: None,
         })
     }
 
@@ -119,6 +123,19 @@ impl Database {
     /// connections for itself, and the proxy at times a third.
     pub fn with_connections(self, connections: usize) -> Self {
         Self { connections: connections.max(1), ..self }
+    }
+
+    /// Declares a setting of your own, such as `app.tenant`. Clients of the [`proxy`] may use no other. It is empty,
+    /// rather than null, until a client sets it.
+    pub fn with_setting(mut self, name: &str) -> Result<Self> {
+        if !declared::is_valid(name) {
+            return Err(Error::Refused(format!(
+                "{name:?} is no name for a setting of your own, which is two or more words with dots between, \
+                 such as app.tenant. PostgreSQL's settings need no declaration"
+            )));
+        }
+        self.declared.get_or_insert_default().add(name);
+        Ok(self)
     }
 
     /// Accepts a database other than the one that the service last used, as after `pg_upgrade`.

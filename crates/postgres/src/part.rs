@@ -23,7 +23,6 @@ use crate::{
     calls::Calls,
     connection::{Backend, Connection, Trouble, promptly},
     effects::{self, Effects},
-    heard::{Heard, Unfinished},
     history, janitor,
     keyed::Rows,
     lock,
@@ -219,8 +218,7 @@ impl Part {
                         })
                         && adapter.texts.parse(query.text).shape.is_some();
                     let keyed = opens_as_keyed.then_some(query.text);
-                    let client = query.relayed.map(|it| it.heard);
-                    none.insert(Box::pin(self.begin(adapter, keyed, client, patience)).await?)
+                    none.insert(Box::pin(self.begin(adapter, keyed, patience)).await?)
                 }
             };
             let locking = Locking { txn: call, ..self.locking(adapter, connection) };
@@ -232,7 +230,6 @@ impl Part {
             }
             locking.resume_numbers(number).await?;
             let older = locking.older_rows(query).await?;
-            let unfinished = Unfinished(&connection.heard, query);
             let done = match action {
                 Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await,
                 Action::Run { locks_reads: false } if !is_caught_up => {
@@ -247,9 +244,6 @@ impl Part {
                 Action::Consult => Box::pin(locking.consult(query)).await,
                 Action::RollBack => Box::pin(locking.roll_back()).await,
             };
-            if done.is_ok() {
-                std::mem::forget(unfinished);
-            }
             connection.note_statement();
             let done = match done.map_err(|it| lock(&self.numbers).explain(it)) {
                 Err(trouble) if query.is_in_savepoint() && action != Action::RollBack => {
@@ -554,7 +548,6 @@ impl Part {
         &self,
         adapter: &Adapter,
         keyed: Option<&str>,
-        client: Option<&Heard>,
         patience: Patience,
     ) -> Result<Loan, Trouble> {
         let seat =
@@ -563,7 +556,7 @@ impl Part {
             let activity = &mut lock(&self.state).activity;
             (activity.has_seat, activity.has_spare) = (true, seat.is_spare());
         }
-        let loan = adapter.pool.begin(seat, adapter, keyed, client).await?;
+        let loan = adapter.pool.begin(seat, adapter, keyed).await?;
         let (txn, place) = (self.txn.clone(), adapter.place.clone());
         let quit = move |trouble| txn.quit(place.explain(&trouble));
         let mut state = lock(&self.state);

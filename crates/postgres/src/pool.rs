@@ -12,7 +12,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use crate::{
     adapter::Adapter,
     connection::{Address, Connection, Trouble},
-    heard::Heard,
     history, lock,
 };
 
@@ -117,12 +116,11 @@ impl Pool {
         seat: Seat,
         adapter: &Adapter,
         keyed: Option<&str>,
-        client: Option<&Heard>,
     ) -> Result<Loan, Trouble> {
-        let (mut idle, mut turn) = (self.take_idle(client), None);
+        let (mut idle, mut turn) = (self.take_idle(), None);
         if idle.is_none() {
             turn = tokio::time::timeout(DIAL_PATIENCE, self.dialing.acquire()).await.ok();
-            idle = self.take_idle(client);
+            idle = self.take_idle();
         }
         if let Some((connection, since)) = idle {
             drop(turn.take());
@@ -134,7 +132,6 @@ impl Pool {
             // PostgreSQL has restarted, most likely.
             lock(&self.idle).clear();
         }
-        self.make_room();
         let connection = self.address.connect().await?;
         adapter.quit_orphans(&connection).await?;
         history::verify(adapter, &connection).await?;
@@ -142,20 +139,11 @@ impl Pool {
         Ok(Loan { connection, seat })
     }
 
-    /// The one that fits this client best, and among equals the one that was used last.
-    fn take_idle(&self, client: Option<&Heard>) -> Option<(Connection, Instant)> {
+    /// The one that was used last.
+    fn take_idle(&self) -> Option<(Connection, Instant)> {
         let idle = &mut *lock(&self.idle);
         idle.retain(|it| it.0.is_up_to_date());
-        let fitness = idle.iter().map(|it| lock(&it.0.heard).fitness(client));
-        let (_, best) = fitness.enumerate().filter_map(|(at, it)| Some((it?, at))).max()?;
-        Some(idle.remove(best))
-    }
-
-    /// Closes the longest idle, so that a new connection does not make one more than there are seats.
-    fn make_room(&self) {
-        let free = lock(&self.seats).free;
-        let idle = &mut *lock(&self.idle);
-        idle.drain(..idle.len().saturating_sub(free));
+        idle.pop()
     }
 
     /// Keeps a connection that is known to be outside any transaction.

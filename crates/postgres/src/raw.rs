@@ -20,7 +20,6 @@ use tokio_postgres::types::{Format, IsNull, Kind, ToSql, Type, to_sql_checked};
 
 use crate::{
     connection::{STANDBY_WAIT, Trouble},
-    heard::Heard,
     lock,
     report::Report,
     settings::{Renewed, Settings},
@@ -40,7 +39,6 @@ pub struct Relayed<'a> {
     pub result_formats: &'a [i16],
     pub settings: &'a Settings,
     pub renewed: &'a Renewed,
-    pub heard: &'a Heard,
     /// Those that a commit leaves, if the proxy owns the transaction.
     pub lasting: Option<&'a Settings>,
     /// The ids of its savepoints, from the outermost on.

@@ -157,6 +157,7 @@ async fn resume(
         application: None,
         latest_server: Default::default(),
         era: Default::default(),
+        declared: database.declared.clone(),
         // A new table would be in the way of a dump that is about to bring the right one.
         needs_table: history::lacking(
             promises.iter().filter(|(_, it)| it.is_committed() && it.has_row),
@@ -241,7 +242,7 @@ async fn persist<T, F>(work: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T, Trouble>>,
 {
-    let (mut has_warned, mut taken_since) = (false, None);
+    let (mut complaint, mut taken_since) = (None, None);
     loop {
         match work().await {
             Ok(done) => return Ok(done),
@@ -255,7 +256,7 @@ where
                     return Err(Error::Unrecoverable(why));
                 }
             }
-            Err(trouble) if !std::mem::replace(&mut has_warned, true) => {
+            Err(trouble) if complaint.replace(trouble.to_string()) != complaint => {
                 tracing::warn!(%trouble, "waiting to start");
             }
             Err(_) => {}

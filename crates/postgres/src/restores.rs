@@ -1,11 +1,11 @@
-//! Notices a dump that is loaded into the database, whole or in part.
+//! Notices tables that have been replaced, as by a dump that is loaded into the database.
 //!
 //! `history` reads a table of ours, which such a load replaces under open connections, or fills before the user's
 //! tables, or leaves alone. So the service also logs that table's file, and the id of each table that its commits
 //! have written. A table that is loaded anew has its old name and another id.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     sync::{
         Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -17,27 +17,20 @@ use amalgam::{TxnId, server::Log};
 use crate::{
     adapter::Adapter,
     connection::{Connection, Trouble, promptly},
-    lock,
+    loads, lock,
 };
 
 /// Followed by the id and the file of the table of commits, and the origin of its database.
 const FILE: &str = "file ";
 /// Followed by a table's id, a transaction that wrote it, and its name. The id 0 frees the name.
 const TABLE: &str = "table ";
-/// Followed by the id of such a table that has a unique key.
-const KEYED: &str = "keyed ";
-/// Followed by the id of such a table, and whether it had rows at the last look.
-const FILLED: &str = "filled ";
+/// Release 0.3.0 also wrote these, which are of no use now.
+const FORMER: [&str; 2] = ["keyed ", "filled "];
 
-/// A dump makes its keys after all its rows, unless it is loaded in parallel or has only rows.
+/// A dump makes a table's keys after its rows.
 const LOOK: &str = "
     SELECT oid, pg_relation_filenode(oid),
-           NOT EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisunique) AS lacks_key,
-           EXISTS (SELECT FROM pg_stat_activity LEFT JOIN pg_stat_progress_copy USING (pid, datname)
-                   WHERE datname = current_database()
-                     AND (application_name = 'pg_restore' OR command = 'COPY FROM')) AS has_loader,
-           EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'psql'
-                   AND query ~* '^(\\s|--[^\\n]*)*(copy|insert|alter|set|select pg_catalog|<insufficient)') AS has_script
+           NOT EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisunique) AS lacks_key
     FROM pg_class t WHERE oid = to_regclass('public.amalgam_commits')";
 /// For each of these tables whose id and name no longer go together: what each of the two leads to now.
 const SURVEY: &str = "
@@ -48,23 +41,6 @@ const SURVEY: &str = "
                 WHERE nspname = parts[1]::name AND relname = parts[2]::name) AS new_id
         FROM unnest($1::text[], $2::oid[]) AS known (name, id), parse_ident(name) AS parts) AS tables
     WHERE new_id IS DISTINCT FROM id";
-
-const HAVE_KEYS: &str = "SELECT indrelid FROM pg_index WHERE indrelid = ANY($1) AND indisunique";
-
-/// By the statistics, which take no lock, and which a crash erases.
-const ARE_FILLED: &str = "SELECT id, pg_stat_get_live_tuples(id) > 0 FROM unnest($1::oid[]) AS id
-                          WHERE pg_stat_get_live_tuples(id) + pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_deleted(id) > 0";
-
-/// `VACUUM FULL` gives the table of commits a new file too, but its rows are then older than that.
-const WAS_VACUUMED: &str = "
-    SELECT EXISTS (SELECT FROM public.amalgam_commits c, pg_class t
-                   WHERE t.oid = c.tableoid AND age(c.xmin) > age(t.xmin))
-       AND (SELECT count(DISTINCT xmin::text) > 1 FROM public.amalgam_commits)";
-const SHOWS_ALL_ROWS: &str = "
-    SELECT FROM pg_class t WHERE format('%s.%I', relnamespace::regnamespace, relname) = $1 AND relkind = 'r'
-       AND has_schema_privilege(relnamespace, 'USAGE') AND has_any_column_privilege(oid, 'SELECT')
-       AND NOT row_security_active(oid)
-       AND NOT EXISTS (SELECT FROM pg_locks WHERE relation = t.oid AND pid IS NULL)";
 
 /// Where the table of commits is kept.
 #[derive(Clone, Copy, PartialEq)]
@@ -79,8 +55,8 @@ pub type Ids = HashMap<String, u32>;
 pub struct Restores {
     log: Log,
     known: Mutex<Known>,
-    /// The operator has just accepted the tables as they are.
-    is_written_off: AtomicBool,
+    /// This run has found that no load is under way.
+    has_accepted: AtomicBool,
 }
 
 /// What the log says.
@@ -90,9 +66,6 @@ pub struct Known {
     file: Option<(File, String)>,
     /// By name: its id, and the commit that first wrote it.
     tables: HashMap<String, (u32, TxnId)>,
-    keyed: HashSet<u32>,
-    /// Those that had rows at the last look.
-    filled: HashSet<u32>,
     /// What each transaction that has voted changes there, if it commits.
     undecided: HashMap<TxnId, Ids>,
 }
@@ -108,12 +81,7 @@ struct Difference {
 impl Known {
     /// Nothing if the record is of another kind.
     pub fn read(&mut self, record: &str, in_doubt: &[TxnId]) -> Option<()> {
-        if let Some(id) = record.strip_prefix(KEYED) {
-            return id.parse().ok().map(|id| _ = self.keyed.insert(id));
-        }
-        if let Some((id, is_filled)) = record.strip_prefix(FILLED).and_then(|it| it.split_once(' '))
-        {
-            self.note_filled(id.parse().ok()?, is_filled.parse().ok()?);
+        if FORMER.iter().any(|it| record.starts_with(it)) {
             return Some(());
         }
         let mut words = record.splitn(4, ' ').skip(1);
@@ -128,11 +96,6 @@ impl Known {
             false => self.put(rest, id, txn),
         }
         Some(())
-    }
-
-    /// True if that is news.
-    fn note_filled(&mut self, id: u32, is_filled: bool) -> bool {
-        if is_filled { self.filled.insert(id) } else { self.filled.remove(&id) }
     }
 
     fn put(&mut self, name: &str, id: u32, txn: TxnId) {
@@ -150,10 +113,10 @@ impl Known {
 
 impl Restores {
     pub fn new(log: Log, known: Known) -> Self {
-        Self { log, known: known.into(), is_written_off: false.into() }
+        Self { log, known: known.into(), has_accepted: false.into() }
     }
 
-    /// Fails if a dump is being loaded, or has been since this connection was made.
+    /// Fails if the table of commits is being loaded, or has been since this connection was made.
     pub async fn look(&self, connection: &Connection) -> Result<(), Trouble> {
         let rows = promptly(connection.query(LOOK, &[])).await?;
         connection.check_file(
@@ -161,100 +124,26 @@ impl Restores {
                 .filter(|it| connection.file.table == it.get::<_, u32>(0))
                 .and_then(|it| it.get(1)),
         )?;
-        let is_new = lock(&self.known).file != Some((connection.file, connection.origin.clone()));
-        let why = if rows[0].get("lacks_key") {
-            "public.amalgam_commits has no primary key, so a dump may be only partly loaded"
-        } else if is_new && rows[0].get("has_loader") {
-            "a dump is being loaded, by pg_restore or COPY"
-        } else if is_new && lock(&self.known).file.is_some() && rows[0].get("has_script") {
-            "psql may still be loading a dump. The service waits until that session has ended"
-        } else {
-            return Ok(());
-        };
-        connection.end_tenure();
-        Err(Trouble::Away(why))
+        if rows[0].get("lacks_key") { Err(loads::refuse(connection)) } else { Ok(()) }
     }
 
     /// For a database whose table of commits is in order. If that is a new one, so are all other tables.
     pub async fn accept(&self, adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
         let (former, file) =
             (lock(&self.known).file.clone(), (connection.file, connection.origin.clone()));
+        // The operator, or release 0.3.0, may have made the table.
+        let may_predate_words =
+            !self.has_accepted.load(Relaxed) && former.as_ref().is_none_or(|it| it.0 == file.0);
+        loads::check(connection, may_predate_words).await?;
+        self.has_accepted.store(true, Relaxed);
         if former.as_ref() != Some(&file) {
-            if former.is_some() && !self.is_written_off.load(Relaxed) {
-                self.check_are_filled(connection).await?;
-            }
             if former.is_none_or(|it| (it.0.table, &it.1) != (file.0.table, &file.1)) {
-                let tables = self.survey(connection).await?;
-                self.check_are_loaded(connection, &tables).await?;
-                self.adopt(&tables);
+                self.adopt(&self.survey(connection).await?);
             }
             let known = &mut *lock(&self.known);
             self.write_file(known.file.insert(file));
         }
-        self.check(adapter, connection).await?;
-        let mut unkeyed = self.tables().1;
-        unkeyed.retain(|id| !lock(&self.known).keyed.contains(id));
-        for id in have_keys(connection, unkeyed).await? {
-            lock(&self.known).keyed.insert(id);
-            self.write_keyed(id);
-        }
-        self.is_written_off.store(false, Relaxed);
-        for row in promptly(connection.query(ARE_FILLED, &[&self.tables().1])).await? {
-            if lock(&self.known).note_filled(row.get(0), row.get(1)) {
-                self.write_filled(row.get(0), row.get(1));
-            }
-        }
-        Ok(())
-    }
-
-    /// A dump fills each table in one transaction, and the table of commits may be the first.
-    async fn check_are_filled(&self, connection: &Connection) -> Result<(), Trouble> {
-        if promptly(connection.query(WAS_VACUUMED, &[])).await?[0].get(0) {
-            return Ok(());
-        }
-        let tables = lock(&self.known).tables.clone();
-        for (name, (id, txn)) in tables {
-            let is_filled = lock(&self.known).filled.contains(&id);
-            if is_filled
-                && !promptly(connection.query(SHOWS_ALL_ROWS, &[&name])).await?.is_empty()
-                && promptly(connection.texts(&format!("SELECT 1 FROM {name} LIMIT 1")))
-                    .await?
-                    .is_empty()
-            {
-                connection.end_tenure();
-                return Err(Trouble::Unfit(format!(
-                    "{name} has lost all its rows, so a dump may be only partly loaded. It may lack the commit of \
-                     {txn}, and later ones. Load all of the dump, or accept the table as it is with \
-                     Database::restored_without, or --restored-without"
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// A load in parallel may be interrupted when the table of commits is whole. A table gets its keys after its rows.
-    async fn check_are_loaded(
-        &self,
-        connection: &Connection,
-        tables: &[Difference],
-    ) -> Result<(), Trouble> {
-        let keyed =
-            have_keys(connection, tables.iter().filter_map(|it| it.new_id).collect()).await?;
-        let known = lock(&self.known);
-        for table @ Difference { name, id, new_id, .. } in tables {
-            if let Some(txn) = known.writer(table)
-                && known.keyed.contains(id)
-                && new_id.is_some_and(|it| !keyed.contains(&it))
-            {
-                connection.end_tenure();
-                return Err(Trouble::Unfit(format!(
-                    "{name} has lost its unique keys, so its dump may be only partly loaded. It may lack the \
-                     commit of {txn}, and later ones. Load the dump again, or accept the table as it is \
-                     with Database::restored_without, or --restored-without"
-                )));
-            }
-        }
-        Ok(())
+        self.check(adapter, connection).await
     }
 
     /// Fails if one of these tables, which a transaction has used, has taken the place of one with commits.
@@ -307,8 +196,6 @@ impl Restores {
         is_given_up: impl Fn(TxnId) -> bool,
     ) -> Result<(), Trouble> {
         let tables = self.survey(connection).await?;
-        self.is_written_off
-            .store(lock(&self.known).tables.values().any(|it| is_given_up(it.1)), Relaxed);
         if tables.iter().any(|it| lock(&self.known).writer(it).is_some_and(&is_given_up)) {
             self.adopt(&tables);
         }
@@ -355,11 +242,9 @@ impl Restores {
 
     /// Logs it all again, for a checkpoint. But no copy may follow the record of a change that may yet commit.
     pub fn copy(&self) {
-        let Known { file, tables, keyed, filled, undecided } = &*lock(&self.known);
+        let Known { file, tables, undecided } = &*lock(&self.known);
         file.iter().for_each(|it| self.write_file(it));
         for (name, &table) in tables {
-            keyed.get(&table.0).into_iter().for_each(|&id| self.write_keyed(id));
-            filled.get(&table.0).into_iter().for_each(|&id| self.write_filled(id, true));
             if !undecided.values().any(|it| it.contains_key(name)) {
                 self.write_table(None, name, table);
             }
@@ -371,10 +256,6 @@ impl Restores {
         for table in tables {
             if let Some(txn) = known.writer(table) {
                 self.put(known, &table.name, table.new_id.unwrap_or(0), txn);
-                if let Some(id) = table.new_id.filter(|_| known.filled.contains(&table.id)) {
-                    known.filled.insert(id);
-                    self.write_filled(id, true);
-                }
             }
         }
     }
@@ -396,14 +277,6 @@ impl Restores {
         self.log.write(voter, format!("{TABLE}{id} {txn} {name}")).expect("a name is short");
     }
 
-    fn write_keyed(&self, id: u32) {
-        self.log.write(None, format!("{KEYED}{id}")).expect("an id is short");
-    }
-
-    fn write_filled(&self, id: u32, is_filled: bool) {
-        self.log.write(None, format!("{FILLED}{id} {is_filled}")).expect("an id is short");
-    }
-
     fn write_file(&self, (File { table, node }, origin): &(File, String)) {
         self.log.write(None, format!("{FILE}{table} {node} {origin}")).expect("an origin is short");
     }
@@ -422,8 +295,4 @@ async fn survey(
             new_id: it.get(3),
         })
         .collect())
-}
-
-async fn have_keys(connection: &Connection, ids: Vec<u32>) -> Result<HashSet<u32>, Trouble> {
-    Ok(promptly(connection.query(HAVE_KEYS, &[&ids])).await?.iter().map(|it| it.get(0)).collect())
 }

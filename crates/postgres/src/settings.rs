@@ -11,7 +11,7 @@ use crate::{
 
 /// The settings that decide what stored code does. They are three of PostgreSQL's, and those that any code names. Parsed
 /// code has numbers for `current_setting` and `set_config`. To print it locks tables, so this must be undone.
-pub const NAMED: &str = r"
+const NAMED: &str = r"
     SELECT name
     FROM (SELECT unnest('{role, search_path, timezone}'::text[]) UNION SELECT lower(found[1]) FROM (
               SELECT CASE WHEN prosqlbody::text ~ ':funcid (2077|2078|3294) ' THEN pg_get_function_sqlbody(oid)
@@ -61,14 +61,10 @@ pub struct Applied {
     calls: HashSet<u64>,
     /// The last has run code, so its settings may be others.
     has_run_code: bool,
-    /// It may have made one that the proxy could not read back.
-    has_unseen: bool,
     /// An earlier call may have made constraints immediate.
     has_set_constraints: bool,
     /// What the deferred triggers must run under, and [`QUEUED`] when that was last noted.
     for_triggers: Option<(InEffect, i64)>,
-    /// The calls that had such a setting when another came between their statements.
-    displaced: HashSet<u64>,
 }
 
 /// A question for a part's session once its transaction there has ended, and the first column of the answer.
@@ -121,18 +117,15 @@ impl Settings {
 
 impl Applied {
     /// A client's statement has made this setting, so the next one may have to undo it.
-    pub fn note_setting(&mut self, name: &str, value: Option<String>) {
-        let value = value.filter(|_| name != "application_name");
-        self.settings.0.extend(value.map(|it| (name.to_owned(), it)));
+    pub fn note_setting(&mut self, name: &str, value: &str) {
+        if name != "application_name" {
+            self.settings.0.insert(name.to_owned(), value.to_owned());
+        }
     }
 
     pub fn note_code(&mut self, query: Query<'_>) {
         self.has_run_code = true;
         self.has_set_constraints |= query.mentions("constraints");
-    }
-
-    pub fn note_unseen(&mut self) {
-        self.has_unseen = true;
     }
 }
 
@@ -149,17 +142,8 @@ impl Locking<'_> {
         let former = applied.call.replace(call);
         let (is_new, overlaps) = (former != Some(call), lock(&self.part.calls).overlap());
         let must_reset = is_new && applied.has_run_code;
-        if let Some(former) = former.filter(|_| is_new) {
+        if is_new && former.is_some() {
             Box::pin(self.note_triggers(&mut applied)).await?;
-            if std::mem::take(&mut applied.has_unseen) {
-                applied.displaced.insert(former);
-            }
-        }
-        if applied.displaced.contains(&call) {
-            return veto(
-                "another call of its transaction came between its statements, and a setting with a computed \
-                 name may be lost. Use SET, or make such calls one after the other",
-            );
         }
         let mut script = Vec::new();
         if must_reset || renewed.is_all && applied.has_run_code {
@@ -181,7 +165,6 @@ impl Locking<'_> {
             names.extend(changed);
         }
         script.extend(settings.statement(&applied.settings, &names));
-        script.extend(lock(&connection.heard).meet(relayed.heard));
         applied.has_run_code &= !is_new;
         applied.settings.clone_from(settings);
         *lock(&self.part.applied) = applied;
@@ -227,8 +210,13 @@ impl Locking<'_> {
     }
 
     async fn in_effect(&self) -> Result<InEffect, Trouble> {
+        // Dynamic SQL may read a setting that no code names. Calls need not agree on such a one.
+        let declared = self.connection.declared.iter().flat_map(|it| it.names());
+        let declared = Vec::from_iter(declared.map(|it| literal(it))).join(", ");
         let rows = self.connection.texts(&format!(
-            "SAVEPOINT amalgam; SELECT name, {IN_EFFECT} FROM ({NAMED}) AS named; ROLLBACK TO amalgam; RELEASE amalgam"
+            "SAVEPOINT amalgam;
+             SELECT name, current_setting(name, true), '' FROM unnest(ARRAY[{declared}]::text[]) AS name;
+             SELECT name, {IN_EFFECT} FROM ({NAMED}) AS named; ROLLBACK TO amalgam; RELEASE amalgam"
         )).await?;
         let column = |at: usize| {
             Settings(rows.iter().map(|row| (row[0].clone(), row[at].clone())).collect())

@@ -7,6 +7,9 @@ use crate::{
     fleet::{Fleet, bump, eventually, get, sql},
 };
 
+/// As the manual gives it.
+pub const LOAD_IS_OVER: &str = "INSERT INTO public.amalgam_commits \
+    VALUES ('gone:loader ' || pg_current_xact_id()::xid, 'public.amalgam_commits'::regclass::oid)";
 const TABLES: [(&str, &str); 2] = [("amalgam_commits", "gid"), ("cells", "id")];
 
 async fn dump(fleet: &Fleet) {
@@ -21,6 +24,11 @@ fn restore((table, key): (&str, &str)) -> String {
     format!(
         "DROP TABLE {table}; CREATE TABLE {table} AS TABLE dump_{table}; ALTER TABLE {table} ADD PRIMARY KEY ({key});"
     )
+}
+
+/// What a load of only rows does to one, after it has been emptied.
+fn refill((table, _): (&str, &str)) -> String {
+    format!("TRUNCATE {table}; INSERT INTO {table} TABLE dump_{table};")
 }
 
 /// A commit, a dump, and another commit.
@@ -44,12 +52,12 @@ async fn assert_serves_nothing(fleet: &Fleet, first: &str) {
 
 #[tokio::test]
 async fn no_commit_hides_that_an_older_dump_was_loaded_in_place() {
-    let empty = |(table, _)| format!("TRUNCATE {table}; INSERT INTO {table} TABLE dump_{table};");
     for (script, first) in
-        [(TABLES.map(restore), bump(0)), (TABLES.map(empty), format!("unlocked {}", bump(0)))]
+        [(TABLES.map(restore), bump(0)), (TABLES.map(refill), format!("unlocked {}", bump(0)))]
     {
         let mut fleet = start().await;
         fleet.alter(&script.concat()).await;
+        fleet.alter(LOAD_IS_OVER).await;
         assert_serves_nothing(&fleet, &first).await;
         fleet.stop_service(1).await;
         fleet.wait_for_servers(1, 1).await;
@@ -106,6 +114,7 @@ async fn a_migration_a_vacuum_or_a_dump_that_lacks_nothing_is_not_taken_for_a_lo
     fleet.alter("VACUUM FULL cells, amalgam_commits").await;
     dump(&fleet).await;
     fleet.alter(&TABLES.map(restore).concat()).await;
+    fleet.alter(LOAD_IS_OVER).await;
     assert_eq!(fleet.read(1, 0).await, 1);
     fleet.stop_service(1).await;
     fleet.start_service(1);
@@ -130,7 +139,7 @@ async fn a_service_that_starts_while_a_dump_is_loaded_serves_no_empty_table() {
         fleet.start_service(1);
         fleet.try_read(1, 0).await.expect_err(program);
         loader.batch_execute(&format!("INSERT INTO cells TABLE dump_cells; {late}")).await.unwrap();
-        drop(loader);
+        fleet.alter(LOAD_IS_OVER).await;
         assert_eq!(fleet.read(1, 0).await, 1);
     }
 }
@@ -146,11 +155,8 @@ async fn a_table_that_was_restored_beside_its_original_is_refused() {
 
 #[tokio::test]
 async fn a_load_that_was_interrupted_after_the_table_of_commits_is_refused() {
-    let mut fleet = Fleet::start(2).await;
+    let fleet = Fleet::start(2).await;
     bump_both(&fleet).await;
-    // A start notes the tables' keys, as the janitor does every second.
-    fleet.stop_service(1).await;
-    fleet.start_service(1);
     dump(&fleet).await;
     fleet
         .alter(&(restore(TABLES[0]) + "DROP TABLE cells; CREATE TABLE cells (LIKE dump_cells)"))
@@ -160,15 +166,11 @@ async fn a_load_that_was_interrupted_after_the_table_of_commits_is_refused() {
 
 #[tokio::test]
 async fn a_table_is_not_served_before_a_load_has_filled_it() {
-    let mut fleet = Fleet::start(2).await;
+    let fleet = Fleet::start(2).await;
     fleet.alter("CREATE TABLE notes (n int)").await;
     fleet.commit(&format!("{}\nINSERT INTO notes VALUES (7), (8)", bump(0))).await.unwrap();
     fleet.commit("CREATE TABLE unused ()").await.unwrap();
     fleet.settle().await;
-    // A start notes which tables have rows, as the janitor does every second.
-    fleet.alter("ANALYZE notes").await;
-    fleet.stop_service(1).await;
-    fleet.start_service(1);
     dump(&fleet).await;
     let count = "SELECT count(*)::text FROM notes";
     // It was interrupted before a table that has no key.
@@ -176,10 +178,77 @@ async fn a_table_is_not_served_before_a_load_has_filled_it() {
     assert_serves_nothing(&fleet, count).await;
     // It has only rows, and inserts them one by one.
     let loader = fleet.bypass(1).await;
-    loader.batch_execute("SET application_name = psql").await.unwrap();
     loader.batch_execute("INSERT INTO notes VALUES (7)").await.unwrap();
     assert_serves_nothing(&fleet, count).await;
     loader.batch_execute("INSERT INTO notes VALUES (8)").await.unwrap();
     drop(loader);
+    assert_serves_nothing(&fleet, count).await;
+    fleet.alter(LOAD_IS_OVER).await;
     eventually(async || fleet.commit(count).await == Ok("2".into())).await;
+}
+
+#[tokio::test]
+async fn a_load_that_no_session_shows_is_served_only_once_the_operator_says_that_it_is_over() {
+    for load in [restore, refill] {
+        let mut fleet = Fleet::start(2).await;
+        bump_both(&fleet).await;
+        // The second dump holds the word for the first load, which must not pass for the next.
+        for restarts in [false, true] {
+            dump(&fleet).await;
+            let half = "DELETE FROM cells WHERE id = 0";
+            fleet.alter(&(TABLES.map(load).concat() + half)).await;
+            assert_serves_nothing(&fleet, &get(0)).await;
+            let why = fleet.commit(&get(0)).await.unwrap_err().to_string();
+            assert!(why.contains(LOAD_IS_OVER), "{why}");
+            if restarts {
+                fleet.stop_service(1).await;
+                fleet.start_service(1);
+                fleet.try_read(1, 1).await.expect_err("a restart was taken for the word");
+            }
+            fleet.alter("INSERT INTO cells SELECT * FROM dump_cells WHERE id = 0").await;
+            fleet
+                .alter(&format!("DROP TABLE dump_cells, dump_amalgam_commits; {LOAD_IS_OVER}"))
+                .await;
+            assert_eq!(fleet.read(1, 0).await, 1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_vacuum_does_not_close_the_service_although_its_session_stays() {
+    let mut fleet = Fleet::start(2).await;
+    let admin = fleet.session(1, "postgres").await;
+    admin.batch_execute("SET application_name = psql").await.unwrap();
+    for (commits, text) in (1..).zip([
+        "VACUUM FULL",
+        "VACUUM FREEZE",
+        "CLUSTER amalgam_commits USING amalgam_commits_pkey",
+    ]) {
+        bump_both(&fleet).await;
+        fleet.settle().await;
+        admin.batch_execute(text).await.unwrap();
+        admin.batch_execute("SET work_mem = '5MB'").await.unwrap();
+        assert_eq!(fleet.read(1, 0).await, commits, "{text}");
+    }
+    fleet.stop_service(1).await;
+    admin.batch_execute("VACUUM FULL").await.unwrap();
+    fleet.start_service(1);
+    assert_eq!(fleet.read(1, 0).await, 3);
+}
+
+#[tokio::test]
+async fn a_database_of_the_last_release_needs_no_word_unless_it_has_been_loaded() {
+    let mut fleet = Fleet::start(2).await;
+    bump_both(&fleet).await;
+    fleet.settle().await;
+    let forget = "DELETE FROM amalgam_commits WHERE gid LIKE 'gone:loader %';";
+    fleet.stop_service(1).await;
+    fleet.alter(forget).await;
+    fleet.start_service(1);
+    assert_eq!(fleet.read(1, 0).await, 1);
+    dump(&fleet).await;
+    fleet.stop_service(1).await;
+    fleet.alter(&(TABLES.map(restore).concat() + forget)).await;
+    fleet.start_service(1);
+    fleet.try_read(1, 0).await.expect_err("it served a load that may not be over");
 }

@@ -252,7 +252,7 @@ async fn a_database_on_an_old_disk_gives_no_old_answer() {
     assert_eq!(fleet.read(1, 0).await, 2, "the right disk is taken back");
 
     // The janitor has let the first commit go, since the last stands for it.
-    let rows = "SELECT gid FROM amalgam_commits";
+    let rows = "SELECT gid FROM amalgam_commits WHERE gid NOT LIKE 'gone:loader %'";
     eventually(async || fleet.peek(1, rows).await.len() == 1).await;
     fleet.stop_service(1).await;
     tamper(&fleet, SWAP).await;
@@ -502,7 +502,7 @@ async fn nor_after_the_database_was_loaded_from_a_dump() {
 }
 
 #[tokio::test]
-async fn an_heir_needs_no_second_word_for_a_database_that_was_loaded_from_a_dump() {
+async fn an_heir_need_not_take_over_again_a_database_that_was_loaded_from_a_dump() {
     let mut fleet = Fleet::start(2).await;
     fleet.stop_service(1).await;
     let heir = fleet.serve_at(3, fleet.take_over(3).await);
@@ -510,6 +510,7 @@ async fn an_heir_needs_no_second_word_for_a_database_that_was_loaded_from_a_dump
     heir.abort();
     fleet.wait_for_servers(3, 1).await;
     fleet.bypass(1).await.batch_execute(RELOAD).await.unwrap();
+    fleet.alter(crate::dumps::LOAD_IS_OVER).await;
     tokio::select! {
         why = fleet.refusal(3, fleet.database(1)) => panic!("{why}"),
         () = fleet.wait_for_servers(3, 2) => {}

@@ -1,20 +1,6 @@
 //! Faults that are still open. Each test is expected to fail.
 
-use crate::{
-    failover::bump_both,
-    fleet::{Fleet, assert_broken, bump, first_abort, get, sql, tea},
-};
-
-// Known issue: journal/bugs/postgres-refilled-table-goes-unnoticed.md
-#[tokio::test]
-#[should_panic(expected = "it served the old row")]
-async fn a_table_that_was_emptied_and_filled_from_an_older_dump_is_refused() {
-    let fleet = Fleet::start(2).await;
-    fleet.alter("CREATE TABLE dump AS TABLE cells").await;
-    bump_both(&fleet).await;
-    fleet.alter("TRUNCATE cells; INSERT INTO cells TABLE dump").await;
-    assert_ne!(fleet.try_read(1, 0).await, Ok("0".into()), "it served the old row");
-}
+use crate::fleet::{Fleet, assert_broken, bump, first_abort, get, sql, tea};
 
 // Known issue: journal/bugs/postgres-deferred-wait-times-out.md
 #[tokio::test]
@@ -46,17 +32,6 @@ async fn a_cycle_through_a_second_sharer_is_broken_although_nothing_names_its_ro
     tea(&writer).await.unwrap();
     let row = async { sql(&writer, 1, "UPDATE cells SET n = 1 WHERE id < 1").await.map(drop) };
     assert_broken("through a row that nothing names", first_abort(tea(&sharer), row).await);
-}
-
-// Known issue: journal/bugs/postgres-unlocked-read-sees-half-a-commit.md
-#[tokio::test]
-#[should_panic(expected = "it saw half of a commit")]
-async fn an_unlocked_read_fits_the_other_reads_of_its_transaction() {
-    let fleet = Fleet::start(2).await;
-    let reader = fleet.begin().await;
-    let first = sql(&reader, 1, &format!("unlocked {}", get(0))).await.unwrap();
-    bump_both(&fleet).await;
-    assert_eq!(sql(&reader, 2, &get(0)).await.unwrap(), first, "it saw half of a commit");
 }
 
 // Known issue: journal/bugs/postgres-doubt-holds-up-a-snapshot.md

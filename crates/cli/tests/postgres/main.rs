@@ -1,5 +1,6 @@
 //! PostgreSQL as a participant: real servers, on a real cluster.
 
+mod bounds;
 mod catalog;
 mod crashes;
 mod dumps;

@@ -64,7 +64,11 @@ async fn a_standby_that_has_only_prepared_the_last_commit_is_not_taken_to_be_ahe
     signal("-STOP", &texts(&primary, "SELECT pid::text FROM pg_stat_replication").await[0]);
     late.deliver();
     commit.await.unwrap().unwrap();
-    eventually(async || texts(&primary, "SELECT gid FROM amalgam_commits").await == gids).await;
+    eventually(async || {
+        texts(&primary, "SELECT gid FROM amalgam_commits WHERE gid NOT LIKE 'gone:loader %'").await
+            == gids
+    })
+    .await;
     pair.kill(0);
     standby.batch_execute("SELECT pg_promote()").await.unwrap();
     assert_eq!(transact(&fleet, &get(0)).await, "2");

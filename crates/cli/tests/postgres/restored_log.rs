@@ -82,7 +82,14 @@ async fn a_database_whose_last_commits_were_given_up_is_not_taken_to_be_ahead() 
     fleet.read(1, 0).await;
     let last = bump_both(&fleet).await;
     fleet.settle().await;
-    eventually(async || fleet.peek(1, "SELECT gid FROM amalgam_commits").await.len() == 1).await;
+    eventually(async || {
+        fleet
+            .peek(1, "SELECT gid FROM amalgam_commits WHERE gid NOT LIKE 'gone:loader %'")
+            .await
+            .len()
+            == 1
+    })
+    .await;
     // An aborted vote brings a checkpoint.
     let (late, commit) = fleet.leave_in_doubt(&bump(1)).await;
     drop(late);

@@ -86,7 +86,7 @@ async fn a_stranger_who_prepares_under_the_name_of_an_old_commit_stops_nothing()
         commit.await.unwrap().unwrap();
         fleet.settle().await;
     }
-    let rows = "SELECT gid FROM amalgam_commits";
+    let rows = "SELECT gid FROM amalgam_commits WHERE gid NOT LIKE 'gone:loader %'";
     eventually(async || fleet.peek(1, rows).await == names[1..]).await;
     for name in names {
         let forge = format!("BEGIN; PREPARE TRANSACTION '{name}'");
@@ -113,6 +113,7 @@ async fn a_table_of_commits_that_a_stranger_has_made_is_refused() {
     assert!(error.contains("belongs to guest"), "{error}");
 
     admin.batch_execute("ALTER TABLE amalgam_commits OWNER TO postgres").await.unwrap();
+    admin.batch_execute(crate::dumps::LOAD_IS_OVER).await.unwrap();
     fleet.start_service(1);
     assert_eq!(fleet.read(1, 0).await, 0);
 }

@@ -41,10 +41,16 @@ use tokio::{
 };
 
 pub use self::listener::{Listener, bind_unix};
-use self::{client::Client, listener::Pass, protocol::Conversation};
+use self::{
+    client::Client,
+    listener::Pass,
+    protocol::Conversation,
+    variables::{READS, UNJOINED_WRITES},
+};
 use crate::{
     Database, Door, Postgres,
     adapter::{Adapter, Handler},
+    declared::Declared,
     lock, recovery,
     report::Report,
 };
@@ -60,6 +66,7 @@ struct Proxy {
     /// Owns the transactions of clients that have joined none.
     owner: OnceCell<Host>,
     timeout: Duration,
+    declared: Declared,
     /// There is a new one for each connection to the daemon.
     adapter: Mutex<Weak<Adapter>>,
     /// By the two numbers that a request to cancel must show.
@@ -67,6 +74,28 @@ struct Proxy {
 }
 
 impl Proxy {
+    /// Fails unless it is declared, or is a setting of PostgreSQL or of a library that every session has.
+    async fn check_setting(&self, name: &str) -> Result<(), Report> {
+        if self.declared.allows(name) {
+            return Ok(());
+        }
+        let listed = "SELECT FROM pg_catalog.pg_settings WHERE lower(name) = $1";
+        if !self
+            .adapter()?
+            .control
+            .query(listed, &[&name])
+            .await
+            .map_err(variables::report)?
+            .is_empty()
+        {
+            return Ok(());
+        }
+        commands::unsupported(&format!(
+            "a setting that is not declared. This statement or its code may use {name:?}, so start the proxy \
+             with --setting {name}"
+        ))
+    }
+
     fn adapter(&self) -> Result<Arc<Adapter>, Report> {
         let adapter = lock(&self.adapter).upgrade().filter(|_| self.door.is_open());
         adapter.ok_or_else(|| {
@@ -80,13 +109,23 @@ impl Proxy {
 pub async fn serve(
     socket: &Path,
     name: &str,
-    database: Database,
+    mut database: Database,
     listener: Listener,
     timeout: Duration,
 ) -> Result<Infallible> {
+    let declared = database.declared.get_or_insert_default();
+    [READS, UNJOINED_WRITES].into_iter().for_each(|it| declared.add(it));
+    let declared = declared.clone();
     let (door, owner, adapter, cancellations) = Default::default();
-    let proxy =
-        &Arc::new(Proxy { door, socket: socket.into(), owner, timeout, adapter, cancellations });
+    let proxy = &Arc::new(Proxy {
+        door,
+        socket: socket.into(),
+        owner,
+        timeout,
+        declared,
+        adapter,
+        cancellations,
+    });
     let why = "this service takes no calls. Give a token to `SELECT amalgam_join(..)`";
     let handler: Handler = Arc::new(move |_, _| Box::pin(async move { Err(Error::rejected(why)) }));
     let (database, handler) = (&database, &handler);

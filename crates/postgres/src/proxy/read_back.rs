@@ -7,22 +7,15 @@
 use std::collections::BTreeSet;
 
 use super::{
+    Proxy,
     client::Client,
-    commands::{Command, unsupported},
+    commands::unsupported,
     session::{Binding, Session, Statement},
-    set_config::{Setter, may_run_script},
+    set_config::{Setter, read_by},
     variables::{FIXED, Scope, UNJOINED_WRITES},
+    work::Work,
 };
-use crate::{
-    code::{Code, names_in},
-    heard::dotted_names,
-    lock,
-    raw::Answer,
-    reach::Reach,
-    report::Report,
-    settings::NAMED,
-    values::literal,
-};
+use crate::{code::Code, lock, query::Query, raw::Answer, report::Report, values::literal};
 
 /// The adapter makes these for itself.
 const OWN: [&str; 7] = [
@@ -35,14 +28,9 @@ const OWN: [&str; 7] = [
     "max_parallel_workers_per_gather",
 ];
 
-/// A query for each column of text that the client may read, in a table that is small enough to search every time.
-const TEXT_COLUMNS: &str = r#"
-    SELECT format('SELECT %I::text COLLATE "C" FROM ONLY %s.%I', attname, relnamespace::regnamespace, relname)
-    FROM pg_class t JOIN pg_attribute ON attrelid = t.oid
-    WHERE CASE WHEN t.oid >= 16384 AND relkind = 'r' AND atttypid IN ('text'::regtype, 'varchar'::regtype)
-               THEN has_schema_privilege(relnamespace, 'USAGE') AND has_column_privilege(attrelid, attnum, 'SELECT')
-                    AND NOT row_security_active(attrelid) AND pg_table_size(attrelid) <= 1024 * 1024 END"#;
-const SETS: &str = r"set(_config\s*\(\s*'|\s+(local\s+|session\s+)?)\w+\.\w";
+/// PostgreSQL's own settings that code may have changed.
+const CHANGED: &str = "SELECT unnest('{role, search_path, timezone}'::text[])
+                       UNION SELECT lower(name) FROM pg_settings WHERE source = 'session'";
 
 impl Session {
     /// Runs a statement, and makes what it has set the client's own, as if that had said `SET`.
@@ -52,59 +40,51 @@ impl Session {
         binding: &Binding,
         client: &mut Client,
     ) -> Result<Answer, Report> {
-        // A client that begins by naming its tenant need not have a new backend.
-        if let Command::Configure(calls) = &statement.command
-            && !names_in(&statement.text).any(|it| it == "current_setting")
+        let query = Query { text: &statement.text, parameters: &[], relayed: None };
+        let setters = Setter::in_statement(statement, binding);
+        let mut names = Vec::from_iter(setters.iter().map(|it| it.name.clone()));
+        // A definition only stores the call.
+        if query.begins_with(&["show"])
+            || query.mentions("current_setting")
+                && Code::shown_by(query).has_any(&["current_setting"])
         {
-            let names = calls.iter().filter_map(|it| it.sure_name(&binding.values));
-            names.for_each(|it| self.variables.heard.add(&it));
+            names.extend(read_by(query.text, Some(&binding.values)));
+        }
+        if !names.is_empty() {
+            Box::pin(check_names(&self.proxy, names)).await?;
         }
         let done = self.run(statement, binding, client).await?;
         if let Some(code) = &done.code {
-            Box::pin(self.read_back((code, &done.touched.read), statement, binding, client))
-                .await?;
+            Box::pin(self.read_back(code, setters, (statement, binding), client)).await?;
         }
         Ok(done.answer)
     }
 
     async fn read_back(
         &mut self,
-        (code, read): (&Code, &Reach),
-        statement: &Statement,
-        binding: &Binding,
+        code: &Code,
+        mut setters: Vec<Setter>,
+        (statement, binding): (&Statement, &Binding),
         client: &mut Client,
     ) -> Result<(), Report> {
-        let strings = || {
+        setters.extend(Setter::in_code(code));
+        let texts =
+            code.sources.iter().cloned().chain(code.strings("").filter(|_| code.is_dynamic()));
+        let read = texts.flat_map(|it| read_by(&it, None)).chain(code.settings_read.clone());
+        let used = read.chain(setters.iter().map(|it| it.name.clone())).collect();
+        check_names(&self.proxy, used).await?;
+        if code.is_dynamic() {
             let values =
                 binding.values.iter().filter_map(|it| str::from_utf8(it.bytes.as_ref()?).ok());
-            code.strings(&statement.text).chain(values.map(str::to_owned))
-        };
-        let mut setters = Setter::all(code, statement, binding, strings())?;
-        if code.sources.iter().any(|it| may_run_script(it)) {
-            let scripts = self.scripts(read, client).await?;
-            let is_new = |script: &Setter| {
-                setters.iter().all(|it| {
-                    it.name.as_ref().is_some_and(|it| it != "all") && it.name != script.name
-                })
-            };
-            let new =
-                Vec::from_iter(scripts.iter().flat_map(|it| Setter::in_script(it)).filter(is_new));
-            setters.extend(new);
+            let strings = code.strings(&statement.text).chain(values.map(str::to_owned)).collect();
+            setters.extend(self.setters_in(strings, client).await?);
         }
-        let has_computed = setters.iter().any(|it| it.name.is_none());
         let mut names = BTreeSet::from_iter(setters.iter().filter_map(|it| it.name.clone()));
-        if has_computed
-            || code.is_opaque()
-            || code.has_any(&["pg_settings"])
-            || names.contains("all")
-        {
-            names.extend(strings().flat_map(|it| dotted_names(&it)));
+        if code.is_opaque() || code.has_any(&["pg_settings"]) || names.contains("all") {
+            names.extend(self.proxy.declared.names().iter().cloned());
             names.extend(self.variables.settings().0.keys().cloned());
-            let listed = format!(
-                "{NAMED} UNION SELECT lower(name) FROM pg_settings WHERE source = 'session'
-                 EXCEPT SELECT name FROM pg_settings WHERE source = 'default' AND name LIKE '%.%'"
-            );
-            names.extend(self.consult(listed, client).await?.first_column().into_iter().flatten());
+            let changed = self.consult(CHANGED.into(), client).await?;
+            names.extend(changed.first_column().into_iter().flatten());
         }
         let is_ours =
             |name: &str| OWN.contains(&name) || FIXED.contains(&name) || name == UNJOINED_WRITES;
@@ -114,98 +94,80 @@ impl Session {
         if names.is_empty() {
             return Ok(());
         }
-        let has_changed =
-            self.keep_changes(&Vec::from_iter(names.clone()), &setters, client).await?;
-        // PostgreSQL lists no setting of the user's own, so one whose name was put together may have been missed.
-        let joins_strings = || {
-            code.has_any(&["concat", "concat_ws", "format"])
-                || code.sources.iter().chain([&statement.text]).any(|it| it.contains("||"))
-        };
-        if has_computed && (!has_changed || joins_strings()) {
-            self.variables.known_names.get_or_insert(names);
-            self.work.iter().for_each(|it| lock(&it.sql.part.applied).note_unseen());
+        self.keep_changes(&Vec::from_iter(names.clone()), &setters, client).await?;
+        // Hidden SQL may have made a local value last, which shows only after the commit.
+        if code.is_opaque() && !self.work.as_ref().is_some_and(Work::is_joined) {
+            let (current, lasting) = (&self.variables.settings().0, &self.variables.lasting().0);
+            names.retain(|it| {
+                it.contains('.') && !is_ours(it) && current.get(it) != lasting.get(it)
+            });
+            self.variables.of_unknown_scope.extend(names);
         }
         Ok(())
     }
 
-    /// The texts in these tables that may make a setting of the user's.
-    async fn scripts(
+    /// Those that dynamic SQL may have made of these strings. As they may be mere data, an undeclared name is refused
+    /// only if PostgreSQL has heard it.
+    async fn setters_in(
         &mut self,
-        tables: &Reach,
+        strings: Vec<String>,
         client: &mut Client,
-    ) -> Result<Vec<String>, Report> {
-        let ids = Vec::from_iter(tables.ids().iter().map(u32::to_string)).join(", ");
-        if ids.is_empty() {
-            return Ok(Vec::new());
+    ) -> Result<Vec<Setter>, Report> {
+        let mut setters = Vec::from_iter(strings.iter().flat_map(|it| Setter::in_string(it)));
+        setters.retain(|it| it.name.is_some());
+        let names = setters.iter().filter_map(|it| it.name.clone());
+        let names = Vec::from_iter(names.filter(|it| !self.proxy.declared.allows(it)));
+        if !names.is_empty() {
+            let values = self.consult(values_query(&names), client).await?.first_column();
+            let heard = names.into_iter().zip(values).filter(|it| it.1.is_some());
+            check_names(&self.proxy, heard.map(|it| Some(it.0)).collect()).await?;
         }
-        let columns = self.consult(format!("{TEXT_COLUMNS} AND t.oid IN ({ids})"), client).await?;
-        let columns =
-            Vec::from_iter(columns.first_column().into_iter().flatten()).join(" UNION ALL ");
-        if columns.is_empty() {
-            return Ok(Vec::new());
-        }
-        let query = format!(
-            "SELECT script FROM ({columns}) AS texts (script) WHERE script ~* {} LIMIT 1000",
-            literal(SETS)
-        );
-        Ok(self.consult(query, client).await?.first_column().into_iter().flatten().collect())
+        Ok(setters)
     }
 
-    /// True if there were any.
     async fn keep_changes(
         &mut self,
         names: &[String],
         setters: &[Setter],
         client: &mut Client,
-    ) -> Result<bool, Report> {
+    ) -> Result<(), Report> {
         let after = self.consult(values_query(names), client).await?.first_column();
         let before = self.variables.values(&self.proxy, names, Scope::Transaction).await?;
-        let mut has_changed = false;
         for ((name, value), before) in names.iter().zip(after).zip(before) {
-            if value.is_some() {
-                self.variables.heard.add(name);
-            }
-            let (text, one) = (value.clone().unwrap_or_default(), std::slice::from_ref(name));
-            let any = |holds: fn(&Setter) -> bool| {
-                setters.iter().any(|it| {
-                    it.name.as_ref().is_none_or(|it| it == name || it == "all" && name != "role")
-                        && holds(it)
-                })
+            // PostgreSQL has never heard of it, so nothing has set it.
+            let Some(text) = value else { continue };
+            let concerns = |it: &&Setter| {
+                it.name.as_ref().is_some_and(|it| it == name || it == "all" && name != "role")
             };
+            let (own, one) =
+                (Vec::from_iter(setters.iter().filter(concerns)), std::slice::from_ref(name));
+            let any = |holds: fn(&Setter) -> bool| own.iter().any(|it| holds(it));
             let (may_be_local, may_last) =
                 (any(|it| it.is_local != Some(false)), any(|it| it.is_local != Some(true)));
-            let is_sure = any(|it| it.is_sure && it.name.is_some());
-            let is_set = is_sure || text != before;
-            let was_known = self.variables.known_names.as_ref().is_none_or(|it| it.contains(name));
+            let is_set = any(|it| it.is_sure) || text != before;
             // The user's own settings keep their spelling, so one of these would have shown.
-            let mut own = setters
-                .iter()
-                .filter(|it| !it.may_be_data)
-                .filter(|it| it.name.as_ref().is_none_or(|it| it == name || it == "all"));
             if !is_set
                 && name.contains('.')
-                && own.all(|it| it.value.as_ref().is_some_and(|it| *it != text))
+                && own.iter().all(|it| it.value.as_ref().is_some_and(|it| *it != text))
             {
                 continue;
             }
             let lasts = may_last
                 && !may_be_local
-                && (is_sure
-                    || is_set && was_known
+                && (is_set
                     || self.variables.values(&self.proxy, one, Scope::Session).await? == [&*text]);
             if is_set {
-                has_changed = true;
                 self.work
                     .iter()
-                    .for_each(|it| lock(&it.sql.part.applied).note_setting(name, value.clone()));
+                    .for_each(|it| lock(&it.sql.part.applied).note_setting(name, &text));
                 let may_be_reset = any(|it| it.is_reset) || !may_last && !may_be_local;
-                self.variables.adopt(&self.proxy, name, value, !lasts, may_be_reset).await?;
+                self.variables.adopt(&self.proxy, name, Some(text), !lasts, may_be_reset).await?;
             }
             if !lasts && (may_last || is_set && !may_be_local) {
                 self.variables.of_unknown_scope.insert(name.clone());
             }
         }
-        Ok(has_changed)
+        Ok(())
     }
 
     /// Before a commit: sees to it that PostgreSQL is asked for the settings whose scope is unknown.
@@ -222,6 +184,20 @@ impl Session {
         lock(&work.sql.part.afterwards).query = Some(values_query(&names));
         Ok(())
     }
+}
+
+/// Fails if one of these settings is not declared, or has no name since that is computed.
+async fn check_names(proxy: &Proxy, names: Vec<Option<String>>) -> Result<(), Report> {
+    for name in BTreeSet::from_iter(names) {
+        let Some(name) = name else {
+            return unsupported(
+                "a statement or code that computes the name of a setting, which might not be declared. Give SET, \
+                 set_config and current_setting each name as a constant",
+            );
+        };
+        proxy.check_setting(&name).await?;
+    }
+    Ok(())
 }
 
 /// It gives a row for each of these settings, with its value.

@@ -451,8 +451,7 @@ impl Session {
         action: Action,
         client: &mut Client,
     ) -> Result<Done, Report> {
-        let (settings, heard) =
-            (&shown_to(text, self.variables.settings()), &self.variables.heard.clone());
+        let settings = &shown_to(text, self.variables.settings());
         let (renewed, is_read_only) =
             (&std::mem::take(&mut self.variables.renewed), self.is_read_only());
         let is_joined = self.work.as_ref().is_some_and(Work::is_joined);
@@ -468,7 +467,6 @@ impl Session {
                 result_formats,
                 settings,
                 renewed,
-                heard,
                 lasting: lasting.as_ref(),
                 savepoints,
                 is_read_only,

@@ -1,4 +1,4 @@
-//! Finds all that may make a setting, in a statement and in the code that it can reach.
+//! Finds all that may make or read a setting, in a statement and in the code that it can reach.
 
 use super::{
     commands::{Command, operand, setting, unsupported},
@@ -69,15 +69,6 @@ impl SetConfig {
         calls
     }
 
-    /// Its setting's name, if it is sure to run, and PostgreSQL to accept that.
-    pub fn sure_name(&self, values: &[Parameter]) -> Option<String> {
-        let is_word = |it: &str| {
-            it.starts_with(|it: char| it.is_ascii_alphabetic())
-                && it.chars().all(|it| it.is_ascii_alphanumeric() || it == '_')
-        };
-        self.setter(Some(values)).name.filter(|it| self.is_sure && it.split('.').all(is_word))
-    }
-
     /// A function's parameters have no `values`.
     fn setter(&self, values: Option<&[Parameter]>) -> Setter {
         let is_known = |it: &&Operand| values.is_some() || matches!(it, Operand::Constant(_));
@@ -88,7 +79,6 @@ impl SetConfig {
             is_reset: self.may_be_null,
             value: self.value.clone(),
             is_sure: self.is_sure && values.is_some(),
-            may_be_data: false,
         }
     }
 }
@@ -101,44 +91,29 @@ pub struct Setter {
     pub value: Option<String>,
     /// It has run if its statement has.
     pub is_sure: bool,
-    /// Only a table spells it. It counts only to explain a change that no code does.
-    pub may_be_data: bool,
 }
 
 impl Setter {
-    /// Those that a statement can reach. Dynamic SQL may be made of any of these `strings`.
-    pub fn all(
-        code: &Code,
-        statement: &Statement,
-        binding: &Binding,
-        strings: impl Iterator<Item = String>,
-    ) -> Result<Vec<Self>, Report> {
-        let mut all = Vec::from_iter(code.sources.iter().flat_map(|it| Self::in_source(it, true)));
-        if let Command::Configure(calls) = &statement.command {
-            all.extend(calls.iter().map(|it| it.setter(Some(&binding.values))));
-        }
-        if code.is_dynamic() {
-            all.extend(strings.flat_map(|it| Self::in_source(&it, false)));
-            all.extend(
-                code.sources
-                    .iter()
-                    .flat_map(|it| executed(it))
-                    .flat_map(|it| Self::in_source(&it, true)),
-            );
-        }
-        if all.iter().any(|it| it.name.is_none() && it.is_local != Some(true)) {
-            return unsupported(
-                "code that may make a setting for the whole session under a computed name. Make it local, or use SET",
-            );
-        }
-        Ok(all)
+    /// Those that a statement spells.
+    pub fn in_statement(statement: &Statement, binding: &Binding) -> Vec<Self> {
+        let Command::Configure(calls) = &statement.command else { return Vec::new() };
+        calls.iter().map(|it| it.setter(Some(&binding.values))).collect()
     }
 
-    /// Those of the user's own settings, in a text that a table holds. It may be mere data.
-    pub fn in_script(text: &str) -> impl Iterator<Item = Self> {
-        let all = Self::in_source(text, false).into_iter();
-        all.filter(|it| it.name.as_ref().is_some_and(|it| it.contains('.')))
-            .map(|it| Self { may_be_data: true, ..it })
+    /// Those that its code spells.
+    pub fn in_code(code: &Code) -> Vec<Self> {
+        let dynamic = code.sources.iter().filter(|_| code.is_dynamic()).flat_map(|it| executed(it));
+        code.sources
+            .iter()
+            .cloned()
+            .chain(dynamic)
+            .flat_map(|it| Self::in_source(&it, true))
+            .collect()
+    }
+
+    /// Those in a string from which dynamic SQL may be made. It may be mere data.
+    pub fn in_string(text: &str) -> Vec<Self> {
+        Self::in_source(text, false)
     }
 
     /// Unless the source `is_a_start` of a statement, its `SET` may be a piece of an `UPDATE`.
@@ -169,7 +144,6 @@ impl Setter {
                         is_local: Some(is_local),
                         is_reset,
                         is_sure: false,
-                        may_be_data: false,
                     });
                 }
             }
@@ -178,12 +152,21 @@ impl Setter {
     }
 }
 
-/// Whether it runs a statement whose start it does not spell.
-pub fn may_run_script(source: &str) -> bool {
-    let lexemes = || lex(source).filter(|it| !(it.is("(") || it.is("format") || it.is("concat")));
-    lexemes()
-        .zip(lexemes().skip(1))
-        .any(|(word, next)| word.is("execute") && next.kind != Kind::String)
+/// The names of the settings that this text reads. Nothing for one that it computes. A function's parameters have no
+/// `values`.
+pub fn read_by(text: &str, values: Option<&[Parameter]>) -> Vec<Option<String>> {
+    let lexemes = Vec::from_iter(lex(";").chain(lex(text)));
+    let read = |(start, around): (usize, &[Lexeme])| {
+        if around[1].is("show") && [";", "begin"].iter().any(|it| around[0].is(it)) {
+            return Some(Some(setting(&lexemes[start + 2..]).0));
+        }
+        (around[2].is("(") && around[1].name() == "current_setting").then(|| {
+            let name = Operand::of(arguments(&lexemes[start + 3..]).first()?)?;
+            (values.is_some() || matches!(name, Operand::Constant(_)))
+                .then(|| name.text(values.unwrap_or_default()))
+        })
+    };
+    lexemes.windows(3).enumerate().filter_map(read).collect()
 }
 
 /// The strings with which the dynamic statements in this source begin: those after `EXECUTE`, and those that put
@@ -239,7 +222,7 @@ impl Operand {
             Self::Constant(text) => Some(text.as_bytes()),
             Self::Parameter(index) => values.get(*index).and_then(|it| it.bytes.as_deref()),
         };
-        String::from_utf8_lossy(bytes.unwrap_or_default()).to_lowercase()
+        String::from_utf8_lossy(bytes.unwrap_or_default()).to_ascii_lowercase()
     }
 
     /// For a boolean that PostgreSQL accepts, in binary or as text.

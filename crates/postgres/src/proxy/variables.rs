@@ -8,7 +8,6 @@ use tokio::time::timeout;
 use super::{Proxy, read_back::values_query};
 use crate::{
     connection::{Trouble, promptly},
-    heard::Heard,
     patience::COURTESY,
     report::Report,
     settings::{Renewed, Settings},
@@ -30,7 +29,7 @@ const REPORTED: [&str; 12] = [
     "standard_conforming_strings",
     "TimeZone",
 ];
-const READS: &str = "amalgam.reads";
+pub const READS: &str = "amalgam.reads";
 pub const UNJOINED_WRITES: &str = "amalgam.unjoined_writes";
 /// The adapter relies on these, and the value of `seed` cannot be read back.
 pub const FIXED: [&str; 8] = [
@@ -59,11 +58,8 @@ pub struct Variables {
     /// The isolation level that the database or the login role has chosen.
     isolation: String,
     pub renewed: Renewed,
-    pub heard: Heard,
     /// Code may have made these for the transaction, or for the session.
     pub of_unknown_scope: BTreeSet<String>,
-    /// The only settings that are sure to be as noted here, if code may have made others unseen.
-    pub known_names: Option<BTreeSet<String>>,
 }
 
 pub enum Scope {
@@ -86,10 +82,11 @@ impl Variables {
         (user, database): (&str, &str),
         given: Vec<(String, String)>,
     ) -> Result<Self, Report> {
-        let (mut values, heard) = (Values::default(), Heard::default());
+        let mut values = Values::default();
         for (name, value) in given {
-            heard.add(&name.to_lowercase());
-            values.put(&name.to_lowercase(), Some(value))?;
+            let name = name.to_ascii_lowercase();
+            proxy.check_setting(&name).await?;
+            values.put(&name, Some(value))?;
         }
         let adapter = proxy.adapter()?;
         if adapter.promises.has_unguarded() {
@@ -110,7 +107,7 @@ impl Variables {
             }
         }
         let [at_login, committed, session, current] = [(); 4].map(|()| values.clone());
-        Ok(Self { at_login, committed, session, current, isolation, heard, ..Self::default() })
+        Ok(Self { at_login, committed, session, current, isolation, ..Self::default() })
     }
 
     pub fn settings(&self) -> &Settings {
@@ -153,6 +150,7 @@ impl Variables {
         clause: Option<&str>,
         is_local: bool,
     ) -> Result<(), Report> {
+        proxy.check_setting(name).await?;
         let value = match clause {
             // Even for a moment, the adapter's own connection must not go by another name.
             _ if name == "application_name" => return Ok(()),
@@ -190,7 +188,6 @@ impl Variables {
                        connection. Say SET LOCAL amalgam.unjoined_writes = allowed, or use a second pool";
             return Err(Report::new("0A000", why));
         }
-        self.heard.add(name);
         if !is_local {
             self.of_unknown_scope.remove(name);
         }
@@ -281,7 +278,7 @@ impl Variables {
 
     pub fn end_transaction(&mut self, is_committed: bool) {
         self.renewed = Renewed::default();
-        (self.of_unknown_scope, self.known_names) = Default::default();
+        self.of_unknown_scope.clear();
         let lasting = if is_committed { &self.session } else { &self.committed };
         if [&self.committed, &self.session, &self.current]
             .iter()

@@ -28,7 +28,7 @@ async fn a_deferred_trigger_runs_under_the_settings_of_its_own_commit() {
     let (fleet, proxy) = Proxy::start().await;
     let schema = "CREATE TABLE posts (n int);
         CREATE FUNCTION add_up() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
-            ASSERT current_setting('app.unset', true) IS NULL AND current_setting('app.' || 'none', true) IS NULL;
+            ASSERT current_setting('app.c') = '';
             UPDATE cells SET n = n + NEW.n WHERE id = current_setting('app.cell')::int; RETURN NULL; END$$;
         CREATE CONSTRAINT TRIGGER add_up AFTER INSERT ON posts INITIALLY DEFERRED
             FOR EACH ROW EXECUTE FUNCTION add_up()";

@@ -1,6 +1,7 @@
 //! `amalgam postgres`, in place of the first bank's service.
 
 mod compared;
+mod declared;
 mod drivers;
 mod gateway;
 mod joins;
@@ -20,6 +21,7 @@ use tokio::process::{Child, Command};
 use crate::fleet::{BINARY, Fleet, eventually};
 
 const PASSWORD: &str = "sesame";
+const SETTINGS: &str = "App.B, app.c,app.cell,app.request,schema.version,session.user_id,local.a";
 /// At a login, each of these lets a client join. With the second it may also use tables outside a join.
 const JOINING: &str = "--amalgam.unjoined_writes=refused";
 const MIXED: &str = "--amalgam.unjoined_writes=allowed";
@@ -50,6 +52,7 @@ impl Proxy {
     fn command_for(fleet: &Fleet, socket: PathBuf) -> Command {
         let mut command = Command::new(BINARY);
         command.args(["postgres", "db", &fleet.address(1), "--socket"]).arg(socket);
+        command.args(["--setting", "app.a", "--setting", SETTINGS]);
         command.stdin(Stdio::null()).kill_on_drop(true);
         command
     }

@@ -1,0 +1,62 @@
+//! The settings of the user's own, such as `app.tenant`, that the proxy's clients may use.
+//!
+//! PostgreSQL lists no such setting, so the proxy can read one back only by its name. And a session that has heard a
+//! name gives `''` for it ever after, where a new one gives null. So the operator declares the names, every session
+//! hears them all as it begins, and any other is refused.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tokio_postgres::{Client, types::Type};
+
+use crate::connection::Trouble;
+
+/// It leaves a default of the database or the role as it is.
+const INTRODUCE: &str = "SELECT set_config(name, NULL, false) FROM unnest($1) AS name WHERE current_setting(name, true) IS NULL";
+
+/// In lower case.
+#[derive(Clone, Debug, Default)]
+pub struct Declared(Arc<BTreeSet<String>>);
+
+impl Declared {
+    pub fn add(&mut self, name: &str) {
+        Arc::make_mut(&mut self.0).insert(name.to_ascii_lowercase());
+    }
+
+    pub fn names(&self) -> &BTreeSet<String> {
+        &self.0
+    }
+
+    /// PostgreSQL itself judges a name without a dot.
+    pub fn allows(&self, name: &str) -> bool {
+        !name.contains('.') || self.0.contains(name)
+    }
+
+    /// For a new session.
+    pub async fn introduce(&self, client: &Client) -> Result<(), Trouble> {
+        client.query_typed(INTRODUCE, &[(&Vec::from_iter(&*self.0), Type::TEXT_ARRAY)]).await?;
+        Ok(())
+    }
+}
+
+/// Whether PostgreSQL would take it for the name of a user's setting.
+pub fn is_valid(name: &str) -> bool {
+    let is_letter = |it: char| it.is_ascii_alphabetic() || it == '_' || !it.is_ascii();
+    let is_word = |word: &str| {
+        word.starts_with(is_letter)
+            && word.chars().all(|it| is_letter(it) || it.is_ascii_digit() || it == '$')
+    };
+    name.contains('.') && name.split('.').all(is_word)
+}
+
+/// The names that parsed code gives to `current_setting`, whose numbers are 2077 and 3294. Nothing for one that it
+/// computes. To have PostgreSQL print the code would lock tables.
+pub fn read_by_tree(tree: &str) -> impl Iterator<Item = Option<String>> {
+    let name = |call: &str| {
+        let first = call.split_once(":args (")?.1.strip_prefix("{CONST ")?.split_once('}')?.0;
+        let numbers = first.split_once('[')?.1.split_whitespace();
+        // A text begins with its length. Its bytes may be printed as signed.
+        let bytes = numbers.filter_map(|it| it.parse::<i16>().ok()).map(|it| it as u8).skip(4);
+        Some(String::from_utf8_lossy(&Vec::from_iter(bytes)).to_ascii_lowercase())
+    };
+    [":funcid 2077 ", ":funcid 3294 "].into_iter().flat_map(|it| tree.split(it).skip(1)).map(name)
+}
