@@ -193,3 +193,24 @@ No rule turned out to be needless. Each of the other nine got a story that fails
 | `unissued-id-stays-undecided` | `a_vote_is_freed_although_its_birth_host_has_forgotten_giving_out_the_id` |
 
 The first five check that the rule is followed, and do not play the whole race that needs it. The last four play the race.
+
+## One test for each bug
+With 231 bugs and a minute for each, the last check before 0.3.0 ran five. Now each entry names its part and one test, and the script runs only that test, without the bug and with it.
+
+| how to name the test | |
+| --- | --- |
+| by binary and module | Goes stale whenever a file moves |
+| **by its function** | `--check` finds it in the source, with no build |
+
+To find the tests, a build noted which failpoints each of 1,214 tests reaches. Each bug then ran against those that reach it, the cheapest first. That gave 214 of them a scripted test.
+The simulator's tests catch eight more. The other nine passed every quick test, and a few hundred seeds, although some had been caught in earlier releases. Later rules had come to back theirs up.
+
+| planted bug | now |
+| --- | --- |
+| `any-secret`, `repeated-calls`, `half-a-branch`, `refusal-not-pledged`, `callers-unconfirmed`, `checkpoint-unlogged` | Each has a story in `second_guards.rs`. Those check that the rule is followed, and do not play a race that needs it |
+| `yield-with-locks-held` | No test. No story even reaches the failpoint. One that killed the process while it was in doubt passed with the bug, since a branch forgets a server that has gone |
+| `short-log-resumes` | No test. In each one that reaches it, the mark of the host's own replica shows the short log too |
+| `commit-above-a-doubt` | No test. It needs a log of a format before 8 |
+
+The first two of those three rules may be needless. Slow tests on real processes were not tried against them.
+The script no longer tries the simulator on a bug that a story catches, so it says less about the judges. To see that, set `PLANTED_BUG` as the list's first lines show.
