@@ -220,7 +220,7 @@ async fn a_restart_keeps_only_its_stores_closed_and_says_why_until_the_birth_gro
     fleet.cluster.heal(guardian).unwrap();
     assert_eq!(stage.call_nearby("logged", "get key").await, "first");
     assert!(stage.status().await.awaited_groups.is_empty());
-    stage.status_says(&["7 open, 1 down"]).await;
+    stage.status_says(&[&format!("{} open, 1 down", 2 * replicas() - 1)]).await;
 }
 
 #[tokio::test]
