@@ -17,6 +17,7 @@ use tokio::process::{Child, Command};
 use crate::{
     events::{drain, relay, start},
     fleet::{Fleet, eventually},
+    limits::set_limits,
 };
 
 const SECOND_NS: u64 = 1_000_000_000;
@@ -330,4 +331,28 @@ async fn a_work_queue_on_the_relays_own_server_needs_no_window_for_duplicates() 
     own.work(1).await;
     relay_all(&fleet, &["--nats", &own.url, "--nats-sync-s", "1"]).await;
     assert_eq!(own.state("last_seq").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_has_no_room_for_receipts_is_emptied() {
+    let fleet = start().await;
+    let (leaf, hub) = leaf_and_hub(&fleet, "hub", work_queue()).await;
+    set_limits(&fleet, "log_mib = 2").await;
+    let host = fleet.hosts[0].with_patience(std::time::Duration::from_secs(2));
+    let request = &format!("orders{}", format!(" {}", "x".repeat(2000)).repeat(4));
+    let mut events = 0;
+    loop {
+        match host
+            .transact(|mut txn| async move { txn.call(1, "news", request.clone()).await })
+            .await
+        {
+            Ok(_) => events += 4,
+            Err(error) if error.reason() == Some(amalgam::Reason::Overload) => break,
+            Err(error) => assert!(error.is_transient(), "{error}"),
+        }
+    }
+    let args = ["--nats", &leaf.url, "--nats-sync-s", "1"];
+    drain(&fleet, &args).await.unwrap();
+    relay_all(&fleet, &args).await;
+    assert_eq!(hub.state("messages").await, events);
 }

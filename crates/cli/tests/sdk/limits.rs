@@ -21,7 +21,7 @@ use tower::{BoxError, Layer, ServiceExt, service_fn};
 
 use crate::fleet::{Fleet, amalgam, eventually, obey};
 
-async fn set_limits(fleet: &Fleet, limits: &str) {
+pub async fn set_limits(fleet: &Fleet, limits: &str) {
     let directory = fleet.cluster.layout().host(1);
     let config = directory.join("amalgam.toml");
     let text = std::fs::read_to_string(&config).unwrap();
