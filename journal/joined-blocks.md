@@ -35,7 +35,10 @@ We had written that no probe can tell a callee that joins by hand from one that 
 | **`OPTIONS` to the same URL** | Chosen. For gRPC it is a reserved method of the request's own service, for the same reason |
 | Remember the answer | Not built. It would save the round trip, and be wrong after a deployment |
 
-It costs one round trip to the callee, which reaches no daemon. That was not measured. It runs while the token is out, so an abort or a deadline ends it as it ends the request.
+It costs one round trip to the callee, which reaches no daemon. It runs while the token is out, so an abort or a deadline ends it as it ends the request.
+
+Its price is CPU in Python's clients. The audit's `tower_under_kills` sends half of its calls by HTTP, and needs 1,000 commits. We ran it with debug builds, on four cores of a machine with a load of 75 to 91.
+Beside two other clusters it made 578, and so failed, with every promise kept. Alone it made 1,046, and 1,588 with Python's handshake taken out. Those are single runs, and no release build was measured.
 
 An answer that says to log in or to try later is passed on as the response, as it was before. Any other vetoes, a 500 too, so that a service which acts on every method is not asked again and again.
 Such a service remains: it breaks HTTP's rule that `OPTIONS` is safe. So does a balancer whose servers differ. After a handshake, a 500 without a receipt is still retried, since that is how a callee that joins by hand reports a lost proxy.
