@@ -1,6 +1,5 @@
 ---
-state: open
-kind: hang
+state: fixed
 ---
 # If a birth host is cut from two of its five guardians while a third's disk hangs, its commits stay undecided, with their locks, until one of those faults ends
 
@@ -15,7 +14,10 @@ A leader showed that it was in charge by a poll, which needs no disk. So the gua
 ## What was tried
 In 676feb27 a leader left probes unanswered once its next entry had waited for half a second, if the followers that it could not reach would complete the quorum.
 That [deposed wards beside disks that were merely slow](ward-that-made-way-deposes-every-successor.md), which is the commoner fault. A repair failed too, and both were undone.
-Left to try: make way only once a guardian has shown that it reaches those followers, since a leader cannot tell cut from dead.
+A leader cannot tell cut from dead, or hung from slow, so any threshold deposes some healthy ward.
+
+## The fix
+Nobody is deposed. If a leader lacks a quorum, and a follower has left three polls unanswered, it sends that follower everything by way of another member too. The follower replies the same way. See [the design](../detours-between-replicas.md).
 
 ## Tests
-`a_birth_host_that_can_poll_a_majority_but_not_force_makes_way` and `a_ward_that_cannot_force_does_not_keep_four_sound_guardians_from_deciding` are expected to fail.
+`a_birth_host_that_can_poll_a_majority_but_not_force_goes_around_its_cut_links` and `a_ward_that_cannot_force_does_not_keep_four_sound_guardians_from_deciding`. `stories/detours.rs` has the rules of passing on.

@@ -1,6 +1,5 @@
 ---
-state: open
-kind: hang
+state: fixed
 ---
 # Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more
 
@@ -14,8 +13,8 @@ With flushes of 400 ms it took 8 s. Nothing is lost. A repair that was [undone](
 A candidate waits 2 s for its votes, and then begins a new term. A vote that takes longer therefore never counts. In the replicas' test, a ward opens after 10 s beside a disk of 1.5 s, and not in 90 s beside one of 2.1 s.
 On real processes a vote probably waits for several flushes. That was not traced.
 
-## Left to try
-Wait longer after each candidacy that nobody has refused. It was found too late to test.
+## The fix
+That timer is gone. A candidate keeps its term, and repeats its request, until somebody refuses it or a later term begins. A start still takes about seven flushes in a row.
 
 ## Tests
-`a_restarted_ward_opens_although_a_vote_that_it_needs_takes_seconds` is expected to fail.
+`a_restarted_ward_opens_although_a_vote_that_it_needs_takes_seconds`.

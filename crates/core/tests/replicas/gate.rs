@@ -115,6 +115,8 @@ fn a_forgotten_acknowledgement_does_not_count_whether_it_came_early_or_comes_lat
         world.weather.withholds = None;
         world.weather.cuts.extend([(2, 0), (3, 0)]);
         world.roll_back_unnoticed(backup);
+        // A detour through host 2 would bring the entry to a third disk.
+        world.weather.cuts.extend([(2, 1), (2, 3)]);
 
         world.weather.cuts.retain(|&cut| cut != (0, 2) && cut != (2, 0));
         world.pass(ms(1000));

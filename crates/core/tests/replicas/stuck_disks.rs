@@ -63,9 +63,7 @@ fn doubt_ward(world: &mut World, hosts: std::ops::Range<usize>) {
     }
 }
 
-// Known issue: journal/bugs/leader-that-cannot-force-keeps-the-lead.md
 #[test]
-#[should_panic(expected = "undecided after 5 s")]
 fn a_ward_that_cannot_force_does_not_keep_four_sound_guardians_from_deciding() {
     assert_decides_beside(&[3000, HOUR_MS]);
 }
@@ -110,9 +108,7 @@ fn a_slow_disk_beside_two_dead_guardians_deposes_no_ward() {
     }
 }
 
-// Known issue: journal/bugs/slow-guardian-keeps-a-restarted-ward-closed.md
 #[test]
-#[should_panic(expected = "it stays closed beside a disk of 2100 ms")]
 fn a_restarted_ward_opens_although_a_vote_that_it_needs_takes_seconds() {
     for disk_ms in [900, 1500, 2100] {
         let mut world = open(0, 4);
@@ -132,19 +128,6 @@ const RECORDS: u64 = 40;
 fn record(server: &str, lsn: u64) -> Data {
     let data = vec![7; SEGMENT_BYTES as usize / 10].into();
     Data { server: server.into(), lsn, data, ..Data::default() }
-}
-
-// Known issue: journal/bugs/decision-waits-behind-a-servers-records.md
-#[test]
-#[should_panic(expected = "the decision is late")]
-fn a_server_that_writes_faster_than_the_disks_holds_up_no_decision() {
-    let mut world = open(0, 4);
-    world.weather.slow_disks.extend((0..4).map(|host| (host, ms(20))));
-    world.turn(world.runs[0], |Process { replicas, .. }, _| {
-        (0..5000).for_each(|lsn| replicas.write(record("diary", lsn).into()));
-    });
-    world.start_force(1);
-    assert!(world.finish_force().is_some(), "the decision is late");
 }
 
 /// A server writes all of its data again and again, in one go each time, beside one that never does.

@@ -272,10 +272,8 @@ fn a_hundred_long_calls_to_one_host_share_one_check_a_second_in_one_direction() 
     assert_eq!(*pings.borrow(), [0; 5]);
 }
 
-// Known issue: journal/bugs/leader-that-cannot-force-keeps-the-lead.md
 #[test]
-#[should_panic(expected = "undecided")]
-fn a_birth_host_that_can_poll_a_majority_but_not_force_makes_way() {
+fn a_birth_host_that_can_poll_a_majority_but_not_force_goes_around_its_cut_links() {
     for (hung, cut) in [(0, [4, 5]), (3, [4, 5]), (1, [2, 3]), (5, [1, 2])] {
         let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
         let (owner, server) = (stage.owner(0), stage.server(6, "s"));

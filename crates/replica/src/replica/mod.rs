@@ -311,6 +311,16 @@ impl Replicas {
         message: GroupMessage,
         out: &mut Outbox,
     ) {
+        if message.pass_to.is_some() || message.passed_on.is_some() {
+            let (group, turn) =
+                (find(&mut self.groups, message.group), &mut self.shared.turn(now, out));
+            if let Some((from, message)) =
+                group.and_then(|it| it.take_detoured(from, message, turn))
+            {
+                self.handle_message(now, from, message, out);
+            }
+            return;
+        }
         if self.put_off.is_some() || self.has_no_room_for(now, &message) {
             return;
         }

@@ -37,9 +37,6 @@ const RIGHT_OF_WAY: Duration = Duration::from_millis(10);
 /// it. The wait doubles, up to 320 ms.
 const FIRST_TRIAL: Duration = Duration::from_millis(10);
 
-/// How long a candidate whom nobody has refused waits for votes, each of which costs an fsync.
-const CANDIDACY: Duration = Duration::from_secs(2);
-
 /// How often a ward is told of a term that it has not spoken in.
 const REMINDER: Duration = Duration::from_millis(400);
 
@@ -308,10 +305,8 @@ impl Group {
 
     fn campaign(&mut self, turn: &mut Turn) {
         let (now, election) = (turn.now, &mut self.election);
-        let is_hopeful = self.node.role() == Role::Candidate
-            && !election.is_refused
-            && now.since(election.began_at) < CANDIDACY;
-        if is_hopeful {
+        if self.node.role() == Role::Candidate && !election.is_refused {
+            // Each vote costs an fsync, however slow, and a new term would void those on their way.
             // Asking again makes up for losses, and keeps those who have voted from campaigning.
             election.campaign_at = now + RETRY.max(turn.answer_time);
             let canvass = Canvass { trial: false, last: self.node.last() };

@@ -56,8 +56,8 @@ struct Follower {
     silences: u32,
     /// The sum of their waits since it last said anything. A pause of the leader adds nothing.
     absence: Duration,
-    /// It has been retried, and its answer is the cue to send entries again.
-    needs_repair: bool,
+    /// Retries since it last answered a poll. That answer is the cue to send entries again.
+    unanswered: u32,
     /// It has probed, and is answered when a majority has answered this round.
     awaits_round: Option<u64>,
 }
@@ -213,13 +213,30 @@ impl Group {
         follower.silences = follower.silences.saturating_add(1);
         follower.retry_at = Some(turn.now + backoff(follower.silences).max(turn.answer_time));
         follower.absence += backoff(follower.silences - 1).max(turn.answer_time);
-        follower.needs_repair = true;
+        follower.unanswered = follower.unanswered.saturating_add(1);
+        let unanswered = follower.unanswered;
         if follower.silences == SILENCES_UNTIL_THROTTLED {
             self.node.throttle(seat);
         }
         turn.out.count("guardians_retried");
+        if unanswered >= SILENCES_UNTIL_THROTTLED
+            && !self.reached_by_majority().covers(self.asked())
+        {
+            self.open_detour(seat, unanswered, turn);
+        }
         self.poll(seat, turn);
         self.send_gathered(seat, turn);
+    }
+
+    /// Each try takes the next of the members that answer, since their links may be cut too.
+    fn open_detour(&mut self, seat: Seat, tries: u32, turn: &Turn) {
+        let Some(leader) = self.role.leader() else { return };
+        let answers = |&it: &Seat| leader.followers[it].unanswered < SILENCES_UNTIL_THROTTLED;
+        let members = &self.store.promises.roster.members;
+        let heard = Vec::from_iter(self.others().filter(answers));
+        if let Some(at) = (tries as usize).checked_rem(heard.len()) {
+            self.post.detours.open(members[seat], members[heard[at]], turn);
+        }
     }
 
     pub(super) fn handle_appended(&mut self, from: Seat, appended: Appended, turn: &mut Turn) {
@@ -255,7 +272,7 @@ impl Group {
         }
         let was_left_out = silences >= SILENCES_UNTIL_THROTTLED && follower.round < leader.round;
         self.node.note_commit_known(from, polled.commit);
-        if std::mem::take(&mut follower.needs_repair) {
+        if std::mem::take(&mut follower.unanswered) > 0 {
             self.node.repair(from);
         }
         if was_left_out {

@@ -19,6 +19,7 @@
 mod answers;
 mod backfill;
 mod census;
+mod detours;
 mod election;
 mod fork;
 mod holder;

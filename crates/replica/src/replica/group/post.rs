@@ -5,7 +5,7 @@ use amalgam_wire::{
     replica::{Appended, Ballot, Body, GroupMessage, Ready},
 };
 
-use super::Group;
+use super::{Group, detours::Detours};
 use crate::{
     Fatal, Outbox, Output,
     log::Location,
@@ -25,6 +25,7 @@ pub struct Post {
     pub recovery_frame: Option<Location>,
     /// The same, when it last came to lack no record.
     pub backfill_frame: Option<Location>,
+    pub detours: Detours,
     held: Vec<(Option<Location>, Word)>,
 }
 
@@ -88,8 +89,15 @@ impl Group {
             ward_in_service: self.store.promises.ward_in_service,
             room: turn.disk.room.filter(|_| matches!(body, Body::Appended(_) | Body::Polled(_))),
             lost_term: self.witness.lost_term.filter(|_| matches!(body, Body::Appended(_))),
+            pass_to: None,
+            passed_on: None,
             body: Some(body),
         };
+        if let Some(via) = self.post.detours.via(turn.now, to) {
+            turn.out.count("replica_detours");
+            let copy = GroupMessage { pass_to: Some(to), ..message.clone() };
+            self.post.hold(frame, Word::ToReplica(via, copy), turn);
+        }
         self.post.hold(frame, Word::ToReplica(to, message), turn);
     }
 

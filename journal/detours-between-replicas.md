@@ -1,0 +1,25 @@
+# A leader goes around its cut links
+
+## The problem
+Of six replicas, the ward is cut from two, and a third's disk hangs. The ward can still poll four, so it shows that it is in charge and no guardian takes over. But it can force on only three.
+On real processes a commit [stayed undecided](bugs/leader-that-cannot-force-keeps-the-lead.md) for 14.8 s of a fault of 15 s, although four sound guardians reached each other. Either fault alone cost 10 ms.
+
+## The options
+| option | result |
+| --- | --- |
+| The leader makes way once an entry has waited for half a second | Built twice, and undone. It [deposed wards beside disks that were merely slow](bugs/ward-that-made-way-deposes-every-successor.md). A leader cannot tell cut from dead, or hung from slow |
+| Send by way of another member to every silent follower | Tried in a sketch. Five more tests failed, and a dead guardian would double part of its ward's traffic for minutes |
+| **Do that only while a quorum is lacking** | In the sketch the same faults left commits undecided for 0.2 s. No term ends, and nothing aborts |
+
+## The rules
+- A leader opens a detour to a follower that has left three polls unanswered, which takes 200 ms, while it lacks a quorum for an entry or a poll. Each further retry takes the next member that answers.
+- It counts unanswered polls, and not silence. Behind a one-way cut a follower keeps probing, and so is never silent. The sketch had a second rule for that.
+- Messages go both ways, directly and by the detour. Replicas already bear repeated and reordered messages, so safety needs no new argument.
+- A follower that gets an append or a poll by a detour replies by it too. Nothing else opens one, or two hosts would keep each other's open.
+- A detour ends after 5 s, since nothing shows that a link is back. While the faults last, one commit in every 5 s therefore waits 200 ms more.
+- Only members pass messages on, only between members, and only once. The receiver refuses a sender that was removed. It also refuses a member in between that knows of fewer shut-outs than it does, since that one may have accepted a void key.
+- The two fields belong to protocol 12. A host of protocol 11 would take a passed message for that of the member in between.
+
+## Elections
+A candidate began a new term after 2 s without its votes, so [a vote that took longer never counted](bugs/slow-guardian-keeps-a-restarted-ward-closed.md). A longer wait would only move that line.
+Now it keeps its term until somebody refuses it. A split vote still ends, since whoever has voted for a rival refuses.
