@@ -1,8 +1,5 @@
 ---
-state: open
-kind: delay
-note: >
-  Only the simulator has shown it.
+state: fixed
 ---
 # A store can stay closed for seconds while a birth host that has rebooted compares its log with a third host
 
@@ -13,7 +10,12 @@ One host was rolled back and cut from two others, and two hosts lost power. Over
 
 ## The cause
 The store waited for a birth host's answer to its fence. That host led its group, so no guardian took over. But it was still asking the rolled-back host in its roll call, which may take 2 s.
-That this is why it did not answer was read from the trace, and not confirmed. The judge excuses a wait for a group in trouble, and takes this one for well.
+The trace shows its questions going down the cut link for the whole time, although two other hosts had answered, and could have passed them on.
+
+## The fix
+Every 300 ms a roll call also asks through a host that has answered. It used to do so only after its wait, since a detour in every round [made commits late after a blackout](cut-link-after-a-reboot-fails-nested-calls.md).
+
+The birth host could instead answer fences while it compares. But if its group was restored, the store would then open without a commit that the true disks still hold.
 
 ## Tests
-`a_store_opens_although_a_birth_host_still_compares_its_log` is expected to fail. It plays that seed, so other changes may shift it.
+`a_store_opens_soon_although_its_birth_host_has_no_link_to_a_third`.

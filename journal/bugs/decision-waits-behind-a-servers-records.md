@@ -1,8 +1,5 @@
 ---
-state: open
-kind: hang
-note: >
-  They take more than 5 s if the disks need that long for 5 MiB.
+state: fixed
 ---
 # A server that writes faster than the disks delays its host's decisions
 
@@ -12,23 +9,21 @@ Found by the simulator.
 ## How it showed
 Servers write records of their own, and the disks of their group cannot take 4 MiB for each of them, or 16 MiB in all, within 5 s. Commits that are born on their host, or need a vote from there, then take longer than 5 s. Nothing is lost.
 
-Seed 72007868 of the simulator showed it: a server wrote three times as fast as the disks for 3 s. The judge is unchanged, so a rare seed fails as `DecidedInTime`.
+Seeds 72007868, 2199793257783, 2199903256239 and 37384275353003 of the simulator showed it. In each a diary wrote without waiting for its forces, to segments of a few kilobytes, and decisions took up to 12 s.
 
 ## The cause
-A host proposes its records in the order in which they were written, and a force covers all before it. That queue is bounded in bytes, not in time: the daemon stops reading from a server at 4 MiB of its own records, or at 16 MiB in all.
-So real disks must take less than about 1 MB a second for it to show beside one server, and 4 MB beside several. The simulator has no such driver, and its disks take a few kilobytes at a time.
+A host proposes its records in the order in which they were written, and a force covers all before it. The log writes about one segment at a time.
+The daemon [stopped reading from a server](server-got-far-ahead-of-the-disks.md) at 4 MiB of records outside transactions. That is one segment only if segments have their default size. And the rule was in the daemon, so the simulator never ran it.
 
 ## The fix
-A server that waits for no force [is now held to the 4 MiB](server-got-far-ahead-of-the-disks.md) that the protocol allows. What is left can happen beside servers that keep to it.
-To hold those back at a second's work was thought through, and not built. A server's replies and votes may rest on its earlier records, so they would have to wait too, and a store would not be heard for most of a checkpoint. To let them release the records instead would help only beside a server that takes no calls.
+The rule is in the core (`servers/bulk.rs`), and lets in one segment of such records, or 4 MiB if that is less. A server's further record waits, with its later requests. So a decision waits behind one write of the log, however much the servers have to say.
 
-Since then all servers of a host share those 4 MiB, which is as much as the log writes at a time. A server's further record outside a transaction waits in the daemon, unless it has under 16 KiB on their way. So disks must now take less than about 1 MB a second for this to show, however many servers write. The cost is that a server is not heard while its record waits.
+What is left is that one write. On disks that need over 2 s for a segment it is a force that takes too long, which [the guarantees](../../docs/guarantees.md#what-the-times-assume-of-the-machine) rule out. Smaller segments now help there.
 
-A bound in time would need the disks' speed before the records are taken, and one record of 1 MiB is already too much for slower disks.
-
-The simulator met it by chance too, with seed 2199793257783 at d64862be. A diary wrote without waiting for its forces, to segments of 2 KiB on disks of 8 ms, and those were answered up to 7 s later.
-Seed 2199903256239 at a2bdb6de looks the same: the birth host had such a diary, whose forces took nearly 4 s. So does 37384275353003, with 12 s.
+| other design | why not |
+| --- | --- |
+| Let decisions pass such records inside the log's writer | Backups, imports and one-phase servers rely on a force covering all earlier records. And a store's redo follows its checkpoint's records, so its next write would have to release them all |
+| Size the share by the disks' recent speed | After a pause it must start small. On a disk with slow flushes and much bandwidth, a store would then go unheard for five flushes in each checkpoint. Reasoned, not built |
 
 ## Tests
-`several_servers_get_no_further_ahead_of_the_disk_than_one` shows what is fixed.
-`a_server_that_writes_faster_than_the_disks_holds_up_no_decision` is expected to fail. It writes straight to the log, with small segments.
+`a_server_that_writes_faster_than_the_disks_holds_up_no_decision` and its neighbours in `stories/bulk.rs`, and on real processes `several_servers_get_no_further_ahead_of_the_disk_than_one`.

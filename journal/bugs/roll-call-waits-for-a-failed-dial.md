@@ -1,8 +1,5 @@
 ---
-state: open
-kind: hang
-note: >
-  Only the simulator has shown it.
+state: fixed
 ---
 # After a power loss, hosts can open over 5 s late, since they ask a dead host's guardians only once a dial has failed
 
@@ -15,8 +12,10 @@ All hosts lost power, one stayed down, and two came back with bad disks. One was
 A roll call asks a host's guardians only once that host counts as down. But it sends no ping, so that takes a failed dial, and in this run none was reported. The host first led its group after 2.4 s, and then waited its whole 3 s.
 A real daemon gives a dial up after `patience_ms`. It was not seen on real processes.
 
-## Left to try
-Have the roll call ping each host that has not answered. It changes every simulated power loss, and was found too late to test.
+## The fix
+A question that has had no answer for `patience_ms` goes to the guardians too, as a fence does. In a wide fleet the relay pings the host, since it does not know how long the asker has waited.
+
+To ping from every roll call was tried first. But a host behind a cut then counted as down, and calls to it failed for up to a second after the cut had ended. Two stories showed that.
 
 ## Tests
-`the_guardians_of_a_dead_host_answer_for_it_although_no_dial_fails` is expected to fail.
+`the_guardians_of_a_dead_host_answer_for_it_although_no_dial_fails`.

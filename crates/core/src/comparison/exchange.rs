@@ -1,6 +1,6 @@
 //! How the questions of a [roll call](super::roll_call) travel, and who answers them.
 //!
-//! In a wide fleet they go through [relays](crate::relays). If a host is down, its guardians are asked too. They elect
+//! In a wide fleet they go through [relays](crate::relays). If a host is down or silent, its guardians are asked too. They elect
 //! one of themselves, whose ledger then has every watermark that the host has logged, and that one answers.
 
 use std::collections::BTreeMap;
@@ -43,7 +43,13 @@ pub(super) fn handle_step(cx: &mut Context, from: HostId, step: RollCallStep) {
         _ if step.epoch.is_some_and(|it| it < cx.replicas.epoch(asker)) && asker != own => {
             cx.replicas.compare_epochs(asker, asker, step.epoch(), &mut cx.out)
         }
-        Comparing::PassOn => ask(cx, step),
+        Comparing::PassOn => {
+            // A relay does not know since when the asker has waited, so it finds out whether the host is up.
+            if relays::are_used(&cx.config) {
+                cx.peers.check(cx.now, host);
+            }
+            ask(cx, step, false)
+        }
         Comparing::Question if host == own || cx.replicas.guardians(host).contains(&own) => {
             if host == own {
                 cx.comparison.check(asker, &step.marks, &cx.replicas);
@@ -76,7 +82,7 @@ pub(super) fn flush(cx: &mut Context) {
                 let relay = relays::choose(cx, host, since);
                 send(cx, relay, question(cx, host));
             } else {
-                ask(cx, question(cx, host));
+                ask(cx, question(cx, host), cx.now.since(since) >= cx.config.patience);
                 if let Some(detour) = detour {
                     send(cx, detour, question(cx, host));
                 }
@@ -84,7 +90,7 @@ pub(super) fn flush(cx: &mut Context) {
         }
     }
     for host in cx.comparison.roll_call.take_returned() {
-        ask(cx, question(cx, host));
+        ask(cx, question(cx, host), false);
     }
     for (to, roll_call) in cx.comparison.exchange.batches.take_due(cx.now) {
         send_now(cx, to, roll_call);
@@ -104,10 +110,11 @@ fn question(cx: &Context, host: HostId) -> RollCallStep {
     RollCallStep { asker, host, marks, epoch, kind: Comparing::PassOn.into() }
 }
 
-/// Sends a question to its host, and to the guardians too if that is down.
-fn ask(cx: &mut Context, mut question: RollCallStep) {
+/// Sends a question to its host, and to the guardians too if that is down or has long owed the answer. A host without
+/// power refuses no connection.
+fn ask(cx: &mut Context, mut question: RollCallStep, is_overdue: bool) {
     question.set_kind(Comparing::Question);
-    if cx.peers.is_down(cx.now, question.host) {
+    if cx.peers.is_down(cx.now, question.host) || is_overdue {
         for guardian in cx.replicas.guardians(question.host).to_vec() {
             send(cx, guardian, question.clone());
         }

@@ -22,6 +22,8 @@ const WAIT: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(150);
 const ASK_INTERVAL_RELAYED: Duration = Duration::from_millis(500);
 const ASK_INTERVAL_OPEN: Duration = Duration::from_millis(500);
+/// Detours in every round would take the processors from the hosts that are starting.
+const DETOUR_INTERVAL: Duration = Duration::from_millis(300);
 
 pub struct RollCall {
     host: HostId,
@@ -46,6 +48,7 @@ struct Rounds {
     until: Time,
     interval: Duration,
     ask_at: Time,
+    detour_at: Time,
     /// Otherwise it opens meanwhile.
     must_wait: bool,
 }
@@ -90,7 +93,8 @@ impl RollCall {
                 Some(Body::Rebuilding(_)) => true,
                 _ => false,
             };
-            unproven.extend((lacks_proof && message.group == self.host).then_some(from));
+            let sender = message.passed_on.map_or(from, |it| it.sender);
+            unproven.extend((lacks_proof && message.group == self.host).then_some(sender));
         } else if self.silent.contains(&from) && !self.asked.contains(&from) {
             self.returned.insert(from);
         }
@@ -119,6 +123,7 @@ impl RollCall {
             until,
             interval: if relays::are_used(config) { ASK_INTERVAL_RELAYED } else { ASK_INTERVAL },
             ask_at: now,
+            detour_at: now + DETOUR_INTERVAL,
             must_wait: !(self.is_vouched_for || config.disks_are_never_restored),
         });
     }
@@ -170,7 +175,7 @@ impl RollCall {
 
     /// A host through which this round's questions go too, since only the direct link may be cut.
     pub fn next_detour(&mut self, now: Time) -> Option<HostId> {
-        self.rounds.as_ref().filter(|it| !it.must_wait && now > it.since)?;
+        self.rounds.as_mut().filter(|it| it.detour_at <= now)?.detour_at = now + DETOUR_INTERVAL;
         let detour = self.detours.pop_front()?;
         self.detours.push_back(detour);
         Some(detour)

@@ -132,7 +132,11 @@ impl Candidate {
         if matches!(role, Role::Standby | Role::Importing(..))
             && !planted!("standby-keeps-its-state")
         {
-            cx.servers.evict(self.id, "its service is moving to another host, so start again");
+            cx.servers.evict(
+                cx.now,
+                self.id,
+                "its service is moving to another host, so start again",
+            );
         }
         cx.servers.set_duty(self.id, duty);
         self.role = role;
@@ -470,12 +474,6 @@ impl Candidate {
             // Its claim would fail, and leave nobody serving.
             Role::Serving(..) if is_stranger => return false,
             Role::Standby | Role::Draining(..) => false,
-            // Only it can give the records their first number.
-            Role::Asking(claim)
-                if self.is_founder(cx) && rival.number.is_none() && claim.newest().is_none() =>
-            {
-                true
-            }
             Role::Asking(claim) => policy::goes_first(cx, claim.is_planned, rival),
             // The host of the newest copy needs no import.
             Role::Importing(origin, _) => !rival.is_planned && rival.claimer != origin.host,

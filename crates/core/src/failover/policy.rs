@@ -171,13 +171,20 @@ pub(super) fn others(cx: &Context, server: &str) -> Vec<HostId> {
     hosts.filter(|&host| host != cx.config.host && is_member(cx, host)).collect()
 }
 
-/// Whether this host's claim goes before the rival's: a planned one first, then the newer copy, then the list's order.
+/// Whether this host's claim goes before the rival's. Both sides must see the same order, or each would refuse the other.
+///
+/// A service's first host goes first while it has no copy, since only it can give the records their first number. Then
+/// comes a planned claim, then the newer copy, and then the list's order.
 pub(super) fn goes_first(cx: &Context, is_planned: bool, rival: &ClaimService) -> bool {
-    let listed = service_of(cx, &rival.server).map_or(&[][..], |it| &it.candidates);
-    let place = |host| Reverse((listed.iter().take_while(|&&it| it != host).count(), host));
+    let service = service_of(cx, &rival.server);
+    let listed = service.map_or(&[][..], |it| &it.candidates);
+    let rank = |host, is_planned, number: Option<u64>| {
+        let is_founder = number.is_none() && service.is_some_and(|it| it.first == host);
+        let place = listed.iter().take_while(|&&it| it != host).count();
+        (is_founder, is_planned, number, Reverse((place, host)))
+    };
     let number = cx.replicas.own_ledger().copy_number(&rival.server);
-    (is_planned, number, place(cx.config.host))
-        > (rival.is_planned, rival.number, place(rival.claimer))
+    rank(cx.config.host, is_planned, number) > rank(rival.claimer, rival.is_planned, rival.number)
 }
 
 #[cfg(test)]

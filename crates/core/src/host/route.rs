@@ -42,8 +42,8 @@ impl Host {
         };
         match input {
             Input::Request(session, request) => {
-                if let Err(Violation(why)) = self.handle_request(session, request) {
-                    self.close(session, why);
+                if let Some(request) = self.bulk.pass(cx, session, request) {
+                    self.serve(session, request);
                 }
             }
             Input::Disconnected(session) => self.handle_disconnected(session),
@@ -94,6 +94,12 @@ impl Host {
             if self.txns.table().has_opened() {
                 self.failover.handle_map(cx);
             }
+        }
+    }
+
+    fn serve(&mut self, session: SessionId, request: Request) {
+        if let Err(Violation(why)) = self.handle_request(session, request) {
+            self.close(session, why);
         }
     }
 
@@ -204,7 +210,11 @@ impl Host {
             Request::CutMarked(marked) => self.backups.handle_marked(session, marked),
             Request::Previewed(_) => streams.handle_previewed(session),
             Request::Ready(_) => streams.ready(cx, session)?,
-            Request::Write(write) => streams.write(cx, txns, session, write)?,
+            Request::Write(write) => {
+                let bulk_bytes = write.txn.is_none().then_some(write.data.len());
+                streams.write(cx, txns, session, write)?;
+                bulk_bytes.into_iter().for_each(|it| self.bulk.note_written(cx, session, it));
+            }
             Request::Force(force) => streams.force(cx, session, force.tag)?,
             Request::Scan(scan) => streams.scan(cx, session, scan)?,
             Request::MoveTail(tail) => streams.move_tail(cx, session, tail.lsn)?,
@@ -350,6 +360,7 @@ impl Host {
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);
         streams.handle_disconnected(session);
+        self.bulk.handle_disconnected(session);
         self.succession.handle_disconnected(session);
         let server = cx.servers.release(session);
         txns.handle_disconnected(cx, session, server);
@@ -426,6 +437,8 @@ impl Host {
                 self.make_call(session, call, abort);
             } else if let Some(event) = self.txns.poll_event() {
                 self.handle_txn_event(event);
+            } else if let Some((session, request)) = self.bulk.poll(&self.cx) {
+                self.serve(session, request);
             } else if !self.admit_next() {
                 return any;
             }

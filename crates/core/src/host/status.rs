@@ -97,6 +97,11 @@ impl Host {
         self.streams.has_room_for_own(&self.cx.replicas, &self.cx.config, session, bytes)
     }
 
+    /// Whether a request of this session waits for the log. A driver reads no more from it until that is over.
+    pub fn holds_back(&self, session: SessionId) -> bool {
+        self.bulk.holds_back(session)
+    }
+
     /// From now on, each server's redo leaves room for a checkpoint within so many bytes of the log.
     pub fn allow_log_bytes(&mut self, bytes: u64) {
         self.cx.servers.log_bytes_max = Some(bytes);

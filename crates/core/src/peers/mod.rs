@@ -6,8 +6,8 @@
 //!
 //! Lateness must not feed itself, so three rules bound the checks:
 //!
-//! 1. A peer has one check outstanding. It is repeated only after a long silence, or once for a peer that sends in bulk
-//!    instead, since a link loses nothing unless it breaks.
+//! 1. A peer has one check outstanding. It is repeated only after a long silence, since a link loses nothing unless
+//!    it breaks.
 //! 2. The checks for a wait get rarer as it gets older, and as all answers get slower.
 //! 3. Each awaited peer gets a check a second. Any more come out of one budget, of which half is kept for pressing waits.
 //!
@@ -55,8 +55,6 @@ const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
 const INTEREST: Duration = Duration::from_secs(30);
 /// All hosts together send a closed host one retry in this time.
 const CLOSED_PAUSE: Duration = Duration::from_millis(2);
-/// A peer that sends so much without an answer has filled its link.
-const BULK_BYTES: usize = 128 << 10;
 /// The first check of a peer also waits for a connection and a handshake.
 const FIRST_CONTACT_FACTOR: u32 = 3;
 
@@ -117,7 +115,6 @@ struct Peer {
     closed_until: Time,
     /// Until then it is a stranger, to which there may be no link.
     has_spoken: bool,
-    spoke_at: Uptime,
 }
 
 /// A peer that owes an answer.
@@ -128,10 +125,6 @@ struct Debtor {
     link_lost: bool,
     /// Unlike `link_lost`, this lasts until it answers.
     was_lost: bool,
-    /// The size of what it has sent while it was quiet.
-    sent_bytes: usize,
-    /// When that became bulk, and it was checked again. It may have been away when the earlier checks came.
-    rechecked_at: Option<Uptime>,
 }
 
 pub(crate) struct Peers {
@@ -307,15 +300,7 @@ impl Peers {
     /// Only an answer shows that a peer is up: one that merely talks may not be hearing us.
     /// Says whether it was down until now.
     pub fn heard(&mut self, now: Time, host: HostId, message: &Message) -> bool {
-        let health = self.health(host);
-        let was_down = health == Health::Down;
-        if let Some(debtor) = self.debtors.get_mut(&host).filter(|_| health == Health::Quiet) {
-            debtor.sent_bytes += message.encoded_len();
-            if debtor.sent_bytes >= BULK_BYTES && debtor.rechecked_at.is_none() {
-                debtor.rechecked_at = Some(self.uptime.1);
-                self.begin_check(now, host, Check::Brief);
-            }
-        }
+        let was_down = self.health(host) == Health::Down;
         let is_answer =
             matches!(message, Message::Pong(_) | Message::Return(_) | Message::Voted(_));
         if is_answer && let Some(Debtor { asked_at, was_lost, .. }) = self.debtors.remove(&host) {
@@ -336,7 +321,6 @@ impl Peers {
             (peer.checked_at, self.tick_at) = (Time::default(), now);
         }
         (peer.has_spoken, peer.deposed_until) = (true, Time::default());
-        peer.spoke_at = self.uptime.1;
         was_down && self.health(host) != Health::Down
     }
 
@@ -384,18 +368,6 @@ impl Peers {
         } else {
             Health::Fine
         }
-    }
-
-    /// Whether the answers of a host that counts as down are most likely in a queue. It keeps sending, as one that
-    /// cannot hear would too. But it sends in bulk.
-    pub fn is_backlogged(&self, host: HostId) -> bool {
-        let Some((debtor, peer)) = self.debtors.get(&host).zip(self.peers.get(host as usize))
-        else {
-            return false;
-        };
-        let keeps_sending = self.uptime_since(peer.spoke_at) < self.patience / 2;
-        let is_overdue = |at| self.uptime_since(at) >= TICK;
-        keeps_sending && !debtor.was_lost && debtor.rechecked_at.is_some_and(is_overdue)
     }
 
     /// Whether a call to this host should fail at once.

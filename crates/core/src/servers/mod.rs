@@ -1,5 +1,6 @@
 //! The servers of this host: who holds each recovery name, and whether it takes calls yet.
 
+mod bulk;
 mod previews;
 mod quota;
 mod streams;
@@ -13,7 +14,7 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::{streams::Streams, succession::Succession};
+pub(crate) use self::{bulk::Bulk, streams::Streams, succession::Succession};
 use crate::{Outbox, SessionId, Time, room};
 
 const NAMES_MAX: usize = 4096;
@@ -51,6 +52,8 @@ pub(crate) struct Server {
     /// It has voted for changes that are only there.
     pub has_volatile_data: bool,
     presence: Presence,
+    /// When this host closed its process, unless one has become ready since.
+    evicted_at: Option<Time>,
     /// For how many reasons it may not start again yet.
     closures: usize,
     ends_can_wait: bool,
@@ -165,11 +168,17 @@ impl Server {
         self.closures > 0 || matches!(self.duty, Duty::Standby | Duty::Claiming)
     }
 
-    /// Whether a service's process is about to take calls here, so that they had better wait than fail.
-    pub fn is_taking_over(&self) -> bool {
-        matches!(self.duty, Duty::Claiming | Duty::Serving)
-            && self.is_held()
-            && self.ready().is_none()
+    /// Whether a process is about to take calls here, so that they had better wait than fail. That is so while its
+    /// service is taken over, and after this host has told it to start again. The latter has `patience` to attach.
+    pub fn is_expected(&self, now: Time, patience: Duration) -> bool {
+        let is_restarting =
+            self.evicted_at.is_some_and(|at| self.is_held() || now.since(at) < patience);
+        match self.duty {
+            _ if self.ready().is_some() => false,
+            Duty::Plain => is_restarting,
+            Duty::Claiming | Duty::Serving => is_restarting || self.is_held(),
+            Duty::Standby | Duty::Draining => false,
+        }
     }
 
     fn hear_ends(&mut self, out: &mut Outbox) {
@@ -302,7 +311,7 @@ impl Servers {
     pub fn finish_recovery(&mut self, now: Time, id: ServerId, out: &mut Outbox) {
         let server = &mut self.servers[id.0];
         if let Presence::Recovering(session) = server.presence {
-            server.presence = Presence::Ready(session);
+            (server.presence, server.evicted_at) = (Presence::Ready(session), None);
             server.start_time = now.since(server.started_at);
             server.hear_ends(out);
         }
@@ -319,6 +328,7 @@ impl Servers {
             closures,
             pauses,
             duty: server.duty,
+            evicted_at: server.evicted_at,
             exits: server.exits + 1,
             cramped_at: server.cramped_at,
             ..Server::default()
@@ -398,10 +408,10 @@ impl Servers {
     }
 
     /// The server must start again from its records, if it has read them. It hears nothing more.
-    pub fn evict(&mut self, id: ServerId, why: &'static str) {
+    pub fn evict(&mut self, now: Time, id: ServerId, why: &'static str) {
         let server = &mut self.servers[id.0];
         if let Presence::Recovering(session) | Presence::Ready(session) = server.presence {
-            server.presence = Presence::Claimed(session);
+            (server.presence, server.evicted_at) = (Presence::Claimed(session), Some(now));
             self.evicted.push((session, why));
         }
     }

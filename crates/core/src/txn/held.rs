@@ -1,7 +1,8 @@
 //! Calls that wait for their host, or for their server.
 //!
 //! A host that has lost the lead of its group for a moment, or closes a [gap](crate::fencing) after that, holds
-//! new calls instead of failing them. So does one that is [taking a service over](crate::failover).
+//! new calls instead of failing them. So does one that is [taking a service over](crate::failover), or that has made
+//! a store start again.
 
 use std::collections::VecDeque;
 
@@ -35,8 +36,8 @@ impl Invocation {
 
     fn must_wait(&self, cx: &Context) -> bool {
         let server = &cx.servers[self.server];
-        let is_opening =
-            server.is_closed() && server.duty != Duty::Standby || server.is_taking_over();
+        let is_opening = server.is_closed() && server.duty != Duty::Standby
+            || server.is_expected(cx.now, cx.config.patience);
         cx.replicas.standing() != Standing::Open || is_opening
     }
 }
@@ -66,9 +67,12 @@ impl HeldCalls {
             } else if let Some(abort) = not_open(cx) {
                 released.push((invocation, Some(abort)));
             } else if cx.now.since(since) >= cx.config.patience {
-                let (name, host) = (&cx.servers[invocation.server].name, cx.config.host);
-                let detail =
-                    format!("{name:?} on host {host} waits for commits that its host may lack");
+                let (server, host) = (&cx.servers[invocation.server], cx.config.host);
+                let why = match server.is_closed() {
+                    true => "waits for commits that its host may lack",
+                    false => "is still starting",
+                };
+                let detail = format!("{:?} on host {host} {why}", server.name);
                 released.push((invocation, Some(Abort::lost(host, detail))));
             } else {
                 self.0.push_back((since, invocation));

@@ -455,11 +455,7 @@ fn digest_of(kind: &str, what: impl Hash) -> u32 {
     crc32c::crc32c(&FxBuildHasher.hash_one((kind, what)).to_le_bytes())
 }
 
-fn unreachable(cx: &Context, host: HostId) -> Abort {
-    if cx.peers.is_backlogged(host) {
-        let detail = format!("host {host} keeps sending, but its answers come too late");
-        return Abort { reason: Reason::Overload.into(), ..Abort::lost(host, detail) };
-    }
+fn unreachable(host: HostId) -> Abort {
     Abort::lost(host, format!("host {host} cannot be reached"))
 }
 

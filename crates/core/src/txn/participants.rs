@@ -272,7 +272,7 @@ impl Participants {
             );
             if counted.is_some() {
                 let why = "a host that was rolled back has left work here that must be undone, so start again";
-                cx.servers.evict(it.server, why);
+                cx.servers.evict(cx.now, it.server, why);
             }
             it.tell(cx, Ending { txn, outcome: Outcome::Aborted, reason: None, heir: None });
             false

@@ -67,7 +67,7 @@ impl Bearers {
         token: Token,
     ) {
         if token.issuer != cx.config.host && cx.peers.is_down(cx.now, token.issuer) {
-            return refuse(cx, session, tag, unreachable(cx, token.issuer));
+            return refuse(cx, session, tag, unreachable(token.issuer));
         }
         self.0.insert(id, Bearer { session, tag, token, since: cx.now });
         let secret = Bytes::copy_from_slice(&token.secret);
@@ -108,7 +108,7 @@ impl Bearers {
         };
         let hopeless: Vec<_> = self.0.extract_if(.., |_, it| is_hopeless(it)).collect();
         for (_, Bearer { session, tag, token, .. }) in hopeless {
-            refuse(cx, session, tag, unreachable(cx, token.issuer));
+            refuse(cx, session, tag, unreachable(token.issuer));
         }
     }
 }

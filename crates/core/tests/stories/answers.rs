@@ -129,10 +129,9 @@ fn a_servers_reason_is_shown_as_one_line_of_plain_text() {
     assert_eq!(abort.to_string(), r#"aborted (vetoed): no "thé"\n\u{1b}[2J"#);
 }
 
-// Known issue: journal/bugs/full-network-makes-a-host-count-as-down.md
+// A bound: journal/bugs/full-network-makes-a-host-count-as-down.md
 #[test]
-#[should_panic(expected = "a host that is only slow has failed")]
-fn a_host_whose_answers_queue_for_seconds_is_not_said_to_have_failed() {
+fn a_host_whose_answers_queue_for_seconds_fails_its_work_and_takes_more_once_they_come() {
     let mut stage = Stage::with(12, |it| it.placement = amalgam_core::Placement::ring(12, 6));
     let (owner, store) = (stage.owner(0), stage.server(6, "store"));
     stage.warm_up(owner, &[store]);
@@ -141,7 +140,9 @@ fn a_host_whose_answers_queue_for_seconds_is_not_said_to_have_failed() {
     stage.pass_ms(2000);
     stage.deliver_lost();
     stage.pass_ms(300);
-    assert!(stage.returned(owner) != Err(Reason::Failure), "a host that is only slow has failed");
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
+    assert!(!stage.ended(store));
+    stage.transact(owner, &[store]);
 }
 
 // Known issue: journal/bugs/lost-lock-hides-an-earlier-commit.md
@@ -192,9 +193,9 @@ fn an_id_from_a_lost_run_of_the_same_term_is_decided_however_far_ahead_it_is() {
     assert!(stage.transact(owner, &[store]) > txn);
 }
 
-/// Its pings are answered, but those answers wait behind its other messages, which keep coming.
+/// Its pings are answered, but those answers wait behind its other messages. To the caller that looks just like the next story.
 #[test]
-fn a_host_whose_answers_queue_behind_its_other_messages_is_overloaded() {
+fn a_host_whose_answers_queue_behind_its_other_messages_is_said_to_have_failed() {
     let mut stage = Stage::with(12, |it| it.placement = amalgam_core::Placement::ring(12, 6));
     let (owner, store) = (stage.owner(0), stage.server(6, "store"));
     stage.warm_up(owner, &[store]);
@@ -204,15 +205,13 @@ fn a_host_whose_answers_queue_behind_its_other_messages_is_overloaded() {
         stage.pass_ms(50);
         stage.input(0, bulk_from(6));
     }
-    assert_eq!(stage.returned(owner), Err(Reason::Overload));
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
     let txn = stage.begin(owner);
     stage.send_call(owner, None, txn, store);
-    assert_eq!(stage.returned(owner), Err(Reason::Overload));
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
 }
 
-// Known issue: journal/bugs/deaf-host-passes-for-overloaded.md
 #[test]
-#[should_panic(expected = "it is called overloaded")]
 fn a_host_that_hears_nothing_and_sends_much_is_said_to_have_failed() {
     let mut stage = Stage::with(12, |it| it.placement = amalgam_core::Placement::ring(12, 6));
     let (owner, store) = (stage.owner(0), stage.server(6, "store"));

@@ -222,7 +222,8 @@ fn a_transaction_that_has_read_the_restored_host_is_shown_nothing_of_its_witness
 fn a_host_whose_group_has_rebooted_waits_two_seconds_for_a_silent_host_and_no_other_waits() {
     let mut stage = Stage::new(12);
     commit(&mut stage, &[0, 4]);
-    stage.crash(8);
+    // Its guardians cannot answer for it either.
+    [8, 9].into_iter().for_each(|host| stage.crash(host));
     stage.restart(0);
     stage.pass_ms(500);
     assert!(stage.status(0).open);
@@ -239,16 +240,25 @@ fn stages_of_six() -> [Stage; 2] {
     [12, 49].map(|hosts| Stage::with(hosts, |config| config.placement = Placement::ring(hosts, 6)))
 }
 
-/// All lose power, and every dial of the host that stays down fails. One second passes.
+/// All lose power, and every dial of the host that stays down fails. Of the time that passes, the first second is the
+/// wait for the dead host's replicas.
 fn restore_without(stage: &mut Stage, disks: Vec<(HostId, MemoryStorage)>, dead: HostId) {
+    restore_without_for(stage, disks, dead, 1850);
+}
+
+fn restore_without_for(
+    stage: &mut Stage,
+    disks: Vec<(HostId, MemoryStorage)>,
+    dead: HostId,
+    ms: u64,
+) {
     disks.into_iter().for_each(|(host, disk)| stage.put_disk(host, disk));
     let hosts = 0..stage.config(0).placement.hosts();
     hosts.clone().for_each(|host| stage.crash(host));
     let living = hosts.filter(|&host| host != dead);
     stage.lose_power(living.clone());
-    // The first second is the wait for the dead host's replicas.
-    for ms in [250; 7].into_iter().chain([100]) {
-        stage.pass_ms(ms);
+    for passed in (0..ms).step_by(250) {
+        stage.pass_ms((ms - passed).min(250));
         living.clone().for_each(|host| stage.input(host, Input::LinkLost(dead)));
     }
 }
@@ -264,9 +274,19 @@ fn nobody_waits_two_seconds_for_a_dead_host_whose_guardians_answer() {
     }
 }
 
-// Known issue: journal/bugs/roll-call-waits-for-a-failed-dial.md
+// Known issue: journal/bugs/power-loss-waits-a-second-for-a-dead-host.md
 #[test]
-#[should_panic(expected = "its guardians were not asked")]
+#[should_panic(expected = "some are closed after a second")]
+fn all_open_a_second_after_a_power_loss_that_leaves_a_host_dead() {
+    for mut stage in stages_of_six() {
+        commit(&mut stage, &[0, 6]);
+        restore_without_for(&mut stage, Vec::new(), 6, 1000);
+        let mut living = (0..stage.config(0).placement.hosts()).filter(|&host| host != 6);
+        assert!(living.all(|host| stage.status(host).open), "some are closed after a second");
+    }
+}
+
+#[test]
 fn the_guardians_of_a_dead_host_answer_for_it_although_no_dial_fails() {
     let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
     commit(&mut stage, &[0, 6]);
@@ -453,4 +473,20 @@ fn guardians_call_no_commit_aborted_that_their_log_is_known_to_lack() {
     stage.pass_ms(600);
     let known = crate::stage::hears!(stage, asker, Known);
     assert_eq!((known.outcome(), known.may_be_lost()), (Outcome::Aborted, true));
+}
+
+/// Host 4's store needs the answer of host 0 to its fence. Host 0 gives none before it has compared its log with host 8's.
+#[test]
+fn a_store_opens_soon_although_its_birth_host_has_no_link_to_a_third() {
+    let mut stage = Stage::new(12);
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    stage.warm_up(owner, &[store]);
+    stage.transact(owner, &[store]);
+    stage.lose(|from, to, _| [(0, 8), (8, 0)].contains(&(from, to)));
+    stage.lose_power(0..8);
+    stage.pass_ms(10);
+    let store = stage.start(4, "store", amalgam_wire::Style::TwoPhase);
+    stage.pass_ms(900);
+    assert!(stage.attached(store).is_some(), "{}", stage.status(0).standing);
+    assert_eq!(stage.counter(4, "gaps_closed_by_fence"), 1);
 }

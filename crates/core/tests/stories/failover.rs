@@ -808,9 +808,7 @@ fn a_start_that_hangs_is_given_up_as_soon_as_the_one_before() {
     }
 }
 
-// Known issue: journal/bugs/founder-and-standby-refuse-each-other.md
 #[test]
-#[should_panic(expected = "nobody serves with the list [8, 4, 12]")]
 fn a_newly_named_service_opens_although_its_founders_claim_crosses_a_standbys() {
     for candidates in [CANDIDATES, [8, 4, 12]] {
         let mut play = Play::unnamed();

@@ -4,12 +4,14 @@
 mod answers;
 mod backfill;
 mod backups;
+mod bulk;
 mod census;
 mod commit;
 mod comparison;
 mod contention;
 mod cut_links;
 mod decisions;
+mod detours;
 mod failover;
 mod forked_guardians;
 mod gaps;

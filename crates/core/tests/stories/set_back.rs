@@ -598,6 +598,50 @@ fn stray_work_after_the_named_ballot_is_undone_and_the_rest_commits() {
     }
 }
 
+/// Host 4 has just told its store to start again, to undo the stray work of host 0. The owner is on host 5.
+fn with_a_store_that_must_start_again() -> (Stage, Process, Process) {
+    let [(mut stage, owner, store, txn), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(8);
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        stage.transact(owner, &[store]);
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        (stage, owner, store, txn)
+    });
+    stage.lose(|from, _, it| from == 0 && is_about_group(0, it));
+    stage.send_call(owner, None, txn, store);
+    hears!(stage, store, Invoke);
+    stage.heal();
+    stage.set_back(0, snapshot);
+    stage.commit(owner, txn);
+    let last = std::iter::from_fn(|| stage.next(store)).last();
+    assert!(matches!(last, Some(Notice::Refused(it)) if it.why.contains("start again")));
+    let bystander = stage.owner(5);
+    (stage, bystander, store)
+}
+
+#[test]
+fn calls_wait_for_a_store_that_undoes_a_rolled_back_hosts_work() {
+    let (mut stage, owner, store) = with_a_store_that_must_start_again();
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, store);
+    stage.pass_ms(100);
+    assert_eq!(stage.next(owner), None);
+    let store = stage.server(4, "store");
+    stage.reply_if_called(store);
+    assert_eq!(stage.returned(owner), Ok(()));
+}
+
+#[test]
+fn calls_stop_waiting_for_a_store_that_does_not_start_again() {
+    let (mut stage, owner, store) = with_a_store_that_must_start_again();
+    for wait_ms in [stage.patience_ms() + 100, 0] {
+        let txn = stage.begin(owner);
+        stage.send_call(owner, None, txn, store);
+        stage.pass_ms(wait_ms);
+        assert_eq!(stage.returned(owner), Err(Reason::Failure));
+    }
+}
+
 fn lose_power(stage: &mut Stage, hosts: std::ops::Range<HostId>) {
     hosts.clone().for_each(|host| stage.crash(host));
     hosts.for_each(|host| stage.restart(host));

@@ -329,6 +329,17 @@ impl Stage {
         hosts.into_iter().for_each(|host| _ = self.hung.entry(host).or_default());
     }
 
+    /// The disks that hang do what they have been asked so far, and go on hanging.
+    pub fn step_disks(&mut self) {
+        let hung = std::mem::take(&mut self.hung);
+        let hosts = Vec::from_iter(hung.keys().copied());
+        for (host, requests) in hung {
+            requests.into_iter().for_each(|request| self.carry_out(host, request));
+        }
+        self.hang_disks(hosts);
+        self.settle();
+    }
+
     pub fn resume_disks(&mut self) {
         for (host, requests) in std::mem::take(&mut self.hung) {
             requests.into_iter().for_each(|request| self.carry_out(host, request));

@@ -19,10 +19,7 @@ use amalgam_core::deadlock::Entries;
 use amalgam_wire::local::Notice;
 use rustc_hash::FxHashMap;
 
-use self::{
-    account::{Account, User},
-    turns::OwnRecords,
-};
+use self::account::{Account, User};
 pub use self::{judge::Ruling, shortage::Shortage};
 use crate::config::{Access, Amounts, Identity, Limits, Resource, Rights};
 
@@ -38,8 +35,6 @@ pub struct Guard {
     /// The connections of each.
     processes: FxHashMap<i32, usize>,
     turn: u64,
-    /// Of all servers.
-    own_records: OwnRecords,
 }
 
 /// One admitted connection.
@@ -50,7 +45,6 @@ pub struct Client {
     account: Account,
     /// What it has written since the log was last seen to keep up.
     written_bytes: usize,
-    own_records: OwnRecords,
     /// Set once it has attached. A server's buffers are not on its account, since its callers fill them.
     server_buffer_bytes: Option<usize>,
 }
@@ -77,7 +71,6 @@ impl Guard {
             users: FxHashMap::default(),
             processes: FxHashMap::default(),
             turn: 0,
-            own_records: OwnRecords::default(),
             host: 0,
             access,
             limits,
@@ -129,15 +122,7 @@ impl Guard {
         user.connections += 1;
         self.processes.insert(pid, of_process + 1);
         let (role, account) = (Role::Plain, Account::default());
-        Ok(Client {
-            identity,
-            rights,
-            role,
-            account,
-            written_bytes: 0,
-            own_records: OwnRecords::default(),
-            server_buffer_bytes: None,
-        })
+        Ok(Client { identity, rights, role, account, written_bytes: 0, server_buffer_bytes: None })
     }
 
     pub fn forget(&mut self, client: Client) {

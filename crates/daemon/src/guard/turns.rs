@@ -1,8 +1,6 @@
 //! A fair share of the event loop and of the log's queue. Whoever has had its share is not refused:
 //! its requests stay in its socket for a later turn.
 
-use std::collections::VecDeque;
-
 use amalgam_core::{UNREAD_BYTES_MAX, replica::Replicas};
 use amalgam_wire::{frame::FRAME_BYTES_MAX, local::Request};
 
@@ -22,11 +20,6 @@ const STEPS_PER_EFFORT: usize = 32;
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
 const WRITTEN_BYTES_MAX: usize = 1 << 20;
 const RECORD_OVERHEAD_BYTES: usize = 64;
-/// The protocol has a server wait for a force once in so many bytes of its own records. One that does
-/// not is made to, since every decision of its host waits behind them.
-const OWN_BYTES_MAX: usize = 4 << 20;
-/// So much of them does not wait for those of other servers.
-const OWN_BYTES_MIN: usize = 16 << 10;
 
 /// Callers are pushed back before they can make a server's buffers this large. So the rest is what
 /// the server has asked for itself, and it may ask for no more until it has read some.
@@ -72,51 +65,12 @@ impl Guard {
         self.charge_effort(client, effort)
     }
 
-    /// The core has taken a record outside transactions into this batch.
-    pub fn note_own_record(&mut self, client: &mut Client, batch: u64, bytes: usize) {
-        client.own_records.add(batch, bytes);
-        self.own_records.add(batch, bytes);
-    }
-
-    pub fn note_settled(&mut self, replicas: &Replicas) {
-        self.own_records.bytes_after(replicas.settled_batches());
-    }
-
-    /// Whether such a record may get ahead of the host's next decision. The log writes no more than
-    /// [`OWN_BYTES_MAX`] at a time, so the servers lose nothing by sharing that.
-    pub fn has_turn_at_log(&self, client: &Client, bytes: usize) -> bool {
-        self.own_records.bytes <= OWN_BYTES_MAX || client.own_records.bytes + bytes <= OWN_BYTES_MIN
-    }
-
     fn charge_effort(&mut self, client: &Client, effort: usize) -> usize {
         if effort > 0 {
             let owed = (self.turn, self.owed_by(&self.users[&client.identity.uid]) + effort);
             self.user(client).effort = owed;
         }
         effort
-    }
-}
-
-/// What a server has written outside transactions, and the disks of a majority may yet lack.
-#[derive(Default)]
-pub(super) struct OwnRecords {
-    /// The bytes in each batch, and their sum.
-    batches: VecDeque<(u64, usize)>,
-    bytes: usize,
-}
-
-impl OwnRecords {
-    fn add(&mut self, batch: u64, bytes: usize) {
-        let earlier = self.batches.pop_back_if(|(last, _)| *last == batch).map_or(0, |it| it.1);
-        self.batches.push_back((batch, earlier + bytes));
-        self.bytes += bytes;
-    }
-
-    fn bytes_after(&mut self, settled: u64) -> usize {
-        while let Some((_, bytes)) = self.batches.pop_front_if(|(batch, _)| *batch <= settled) {
-            self.bytes -= bytes;
-        }
-        self.bytes
     }
 }
 
@@ -127,7 +81,6 @@ impl Client {
             self.written_bytes = 0;
         }
         self.written_bytes > WRITTEN_BYTES_MAX
-            || self.own_records.bytes_after(replicas.settled_batches()) > OWN_BYTES_MAX
             || self.server_buffer_bytes > Some(SERVER_BUFFER_BYTES_MAX)
     }
 }

@@ -21,7 +21,6 @@ impl Sessions {
     pub fn serve(&mut self, host: &mut Host, turn: &Turn) {
         let mut waiting = std::mem::take(&mut self.waiting);
         let share = self.guard.begin_turn(waiting.len());
-        self.guard.note_settled(host.replicas());
         self.shares.retain(|_, shares| shares.is_fresh(turn.now));
         let mut served = Vec::new();
         waiting.retain(|&id| {
@@ -42,14 +41,12 @@ impl Sessions {
 
     /// Whether another turn would serve somebody.
     pub fn has_work(&mut self, host: &Host) -> bool {
-        self.guard.note_settled(host.replicas());
         self.waiting.iter().any(|id| {
             self.open.get_mut(id).is_some_and(|it| {
-                let is_taken = |write: &Write| {
-                    host.has_room_for_own_record(*id, write.data.len())
-                        && self.guard.has_turn_at_log(&it.client, write.data.len())
-                };
-                it.parked.as_ref().is_none_or(is_taken) && !it.client.is_held_back(host.replicas())
+                let has_room = |write: &Write| host.has_room_for_own_record(*id, write.data.len());
+                it.parked.as_ref().is_none_or(has_room)
+                    && !it.client.is_held_back(host.replicas())
+                    && !host.holds_back(*id)
             })
         })
     }
@@ -69,7 +66,7 @@ impl Sessions {
             let must_wait = effort >= share
                 || !self.guard.has_turn(client)
                 || client.is_held_back(host.replicas());
-            if (before > 0 || session.parked.is_some()) && must_wait {
+            if (before > 0 || session.parked.is_some()) && must_wait || host.holds_back(id) {
                 return Ok(if effort > 0 { Progress::Some } else { Progress::None });
             }
             let mut steps = 0;
@@ -96,7 +93,7 @@ impl Sessions {
                 if !has_room && session.has_hung_up {
                     return Err("it has gone, and the disks have no room for its records".into());
                 }
-                if !has_room || !self.guard.has_turn_at_log(client, write.data.len()) {
+                if !has_room {
                     session.parked = Some(std::mem::take(write));
                     return Ok(if effort > 0 { Progress::Some } else { Progress::None });
                 }
@@ -182,14 +179,7 @@ impl Sessions {
         }
         host.allow_log_bytes(self.guard.log_bytes_max());
         host.allow_chain_time(self.guard.transaction_time());
-        let own_bytes = match &request {
-            Request::Write(write) if write.txn.is_none() => Some(write.data.len()),
-            _ => None,
-        };
         host.handle(turn.now, Input::Request(id, request));
-        if let (Some(bytes), Some(session)) = (own_bytes, self.open.get_mut(&id)) {
-            self.guard.note_own_record(&mut session.client, host.replicas().last_batch(), bytes);
-        }
         match waits.and_then(|before| Some((before, host.waits_of(id), self.open.get(&id)?))) {
             Some((before, held, it)) if held.of_server > before => {
                 self.guard.check_waits(&it.client, held)

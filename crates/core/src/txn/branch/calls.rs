@@ -99,7 +99,8 @@ impl Branch {
         }
         match cx.servers.named(&service) {
             Some(server)
-                if cx.servers[server].ready().is_some() || cx.servers[server].is_taking_over() =>
+                if cx.servers[server].ready().is_some()
+                    || cx.servers[server].is_expected(cx.now, cx.config.patience) =>
             {
                 self.invoke(cx, shared, caller, server, payload, None);
             }
@@ -140,7 +141,7 @@ impl Branch {
                 && Marks::from(cx.marks.of(self.txn)).contains(Marks::RETRY | Marks::CAN_YIELD)
         {
             cx.out.count("calls_to_down_hosts");
-            return self.fail_call(cx, shared, caller, unreachable(cx, host));
+            return self.fail_call(cx, shared, caller, unreachable(host));
         }
         if let Err(abort) = cx.reserve(Recipient::Peer(host), payload.len()) {
             return self.fail_call(cx, shared, caller, abort);

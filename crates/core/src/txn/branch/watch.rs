@@ -115,7 +115,7 @@ impl Branch {
     /// Messages to and from `peer` may be lost, and most likely it has died.
     pub fn handle_link_lost(&mut self, cx: &mut Context, shared: &mut Shared, peer: HostId) {
         if self.awaited().any(|host| host == peer) {
-            self.fail(cx, shared, unreachable(cx, peer));
+            self.fail(cx, shared, unreachable(peer));
         }
         if self.is_bound && self.end().is_none() && self.txn.birth == peer {
             self.ask_guardians(cx, shared);
@@ -134,7 +134,7 @@ impl Branch {
     pub fn watch(&mut self, cx: &mut Context, shared: &mut Shared) {
         let (is_overdue, still) = (self.deadline <= cx.now, cx.now.since(self.moved_at));
         if planted!("presume-abort") && self.is_bound && cx.peers.is_down(cx.now, self.txn.birth) {
-            return self.handle_abort(cx, shared, unreachable(cx, self.txn.birth));
+            return self.handle_abort(cx, shared, unreachable(self.txn.birth));
         }
         match self.state {
             State::Committed if is_overdue => return self.finish(cx),
@@ -183,7 +183,7 @@ impl Branch {
             Some(Abort::new(Reason::Timeout, what))
         } else {
             let is_down = |&host: &HostId| self.gives_up(cx, host);
-            self.awaited().chain(self.holders()).find(is_down).map(|host| unreachable(cx, host))
+            self.awaited().chain(self.holders()).find(is_down).map(unreachable)
         }
     }
 
