@@ -9,7 +9,7 @@ use std::{
 };
 
 use amalgam_sim::{
-    AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, REVERT, Tracer, VETOES, cost,
+    AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, REVERT, Tracer, UNTUNED, VETOES, cost,
 };
 
 #[derive(clap::Args)]
@@ -41,6 +41,9 @@ pub struct Args {
     /// Make short runs without faults, in which servers often veto. This adds 2^46 to the seed
     #[arg(long, conflicts_with_all = ["revert", "failover"])]
     vetoes: bool,
+    /// Draw no settings: give every host the default ones, and six replicas. This adds 2^47 to the seed
+    #[arg(long, conflicts_with_all = ["revert", "vetoes"])]
+    untuned: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     failures_max: usize,
@@ -61,6 +64,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.seed |= if args.amnesia { AMNESIA } else { 0 };
     args.seed |= if args.vetoes { VETOES } else { 0 };
     args.seed |= if args.failover { FAILOVER } else { 0 };
+    args.seed |= if args.untuned { UNTUNED } else { 0 };
     let passed = match args {
         Args { cost: true, .. } => show_costs()?,
         Args { trace: true, .. } => trace(&args),
@@ -99,8 +103,8 @@ fn campaign(args: &Args) -> anyhow::Result<bool> {
             "known issue: in {seeds} of them, six replicas waited for the operator after a rollback"
         );
     }
-    // Neither clusters of one size nor reverts alone can reach them all.
-    let is_varied = args.hosts.is_none() && args.seed & REVERT == 0;
+    // It takes clusters of many sizes, all faults and odd settings to reach them all.
+    let is_varied = args.hosts.is_none() && args.seed & (REVERT | VETOES | UNTUNED) == 0;
     let missed = if is_varied { campaign.missed_paths() } else { Vec::new() };
     if !missed.is_empty() {
         println!("no seed reached: {}", missed.join(", "));

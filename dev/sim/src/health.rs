@@ -55,7 +55,8 @@ struct Record {
 /// The last times at which the roaming store had a reason to turn calls away.
 #[derive(Default)]
 struct Roaming {
-    /// The operator's word to name it or to change its standbys, or a claim for a move that was ordered.
+    /// The operator's word to name it or to change its standbys, or a claim for a move that was ordered. It is a cause
+    /// for claims, and excuses no failure by itself.
     operated_at: Time,
     /// When each host was last ordered to take it.
     ordered_at: BTreeMap<HostId, Time>,
@@ -125,7 +126,7 @@ impl World {
         let (now, roaming) = (self.now(), &self.health.roaming);
         let ordered_at = roaming.ordered_at.get(&claim.claimer);
         if claim.is_planned && ordered_at.is_some_and(|&at| now <= at + MOVE_TIME_MAX + GRUDGE) {
-            self.health.roaming.operated_at = now;
+            (self.health.roaming.operated_at, self.health.roaming.claimed_at) = (now, now);
         } else if now <= self.roaming_provoked_until().max(roaming.vacant_at + LOOK_INTERVAL) {
             self.health.roaming.claimed_at = now;
         } else {
@@ -268,9 +269,9 @@ impl World {
             hosts.contains(&lost) && hosts.iter().any(knows)
         };
         let is_fencing = |lost| hosts.contains(&lost) && self.has_fenced_in_vain(lost, begun_at);
-        let Roaming { operated_at, claimed_at, vacant_at, .. } = self.health.roaming;
-        let has_roamed = self.truth.has_called_roaming(txn)
-            && begun_at <= operated_at.max(claimed_at).max(vacant_at) + GRUDGE;
+        let Roaming { claimed_at, vacant_at, .. } = self.health.roaming;
+        let has_roamed =
+            self.truth.has_called_roaming(txn) && begun_at <= claimed_at.max(vacant_at) + GRUDGE;
         let has_cause = hosts.iter().chain(strays).any(|host| begun_at <= troubled_until(host))
             || abort.reason() == Reason::Failure && has_roamed
             || abort.reason() == Reason::Failure && abort.lost_host.is_some_and(is_shunned)
@@ -285,7 +286,11 @@ impl World {
         let mut fences = self.health.fenced_at.range((host, 0)..=(host, HostId::MAX));
         fences.any(|(&(_, birth), &at)| {
             // A takeover takes its time, which the judge of decisions bounds.
-            let unfit_until = self.health.of(birth).ill_until.max(self.network.gagged_at(birth));
+            let members = self.members(birth);
+            let guardians = Vec::from_iter(members.iter().copied().filter(|&it| it != birth));
+            let needed = self.quorum(members.len()) - 1;
+            let gagged_at = self.network.gagged_at(host, birth, &guardians, needed);
+            let unfit_until = self.health.of(birth).ill_until.max(gagged_at);
             let answers_from = self.in_reach_of_majority_since(host, birth).max(unfit_until);
             since <= at + GRUDGE && (self.is_excused(birth) || since <= answers_from + GRUDGE)
         })

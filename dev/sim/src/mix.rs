@@ -122,7 +122,21 @@ impl Mix {
             _ => dice.between(4, 7),
         };
         let hosts = hosts.unwrap_or(drawn);
-        let mut config = draw_config(dice, hosts);
+        let config = draw_config(dice, hosts);
+        Self::draw_around(dice, config)
+    }
+
+    /// Six replicas as `amalgam init` places them, and every setting as it is unless somebody changes it. The records
+    /// are still those that suit the drawn settings, since a run with records of a megabyte takes a hundred times as long.
+    pub fn draw_untuned(dice: &mut Dice, hosts: Option<u32>) -> Self {
+        let hosts = hosts.unwrap_or_else(|| dice.pick(&[6, 6, 7, 8, 12]));
+        let placement = in_copysets(0..hosts, hosts.min(6));
+        let config = Config { placement, ..draw_config(dice, hosts) };
+        let mix = Self::draw_around(dice, config);
+        Self { config: Config::new(0, mix.config.placement), ..mix }
+    }
+
+    fn draw_around(dice: &mut Dice, mut config: Config) -> Self {
         let mut weather = Weather::draw(dice, &config);
         if !weather.kinds.is_empty()
             && !config.placement.guardians(0).is_empty()

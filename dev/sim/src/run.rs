@@ -84,6 +84,9 @@ pub const FAILOVER: u64 = 1 << 45;
 /// With this bit a run is short and has no faults. Its calls branch widely, and its servers often veto.
 pub const VETOES: u64 = 1 << 46;
 
+/// With this bit a seed draws no settings: the hosts have the defaults, and six replicas.
+pub const UNTUNED: u64 = 1 << 47;
+
 /// What came of one seed.
 #[derive(Debug, Default, PartialEq)]
 pub struct Report {
@@ -98,30 +101,32 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
     run_within(STEPS_MAX, seed, hosts, tracer)
 }
 
+fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
+    let bits = TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER | VETOES | UNTUNED;
+    let mut dice = Dice::new(seed & !bits);
+    let is_untuned = seed & UNTUNED != 0;
+    let mut mix = if is_untuned { Mix::draw_untuned } else { Mix::draw }(&mut dice, hosts);
+    if seed & REVERT != 0 && seed & AMNESIA != 0 {
+        mix.suit_amnesia(&mut dice, hosts);
+    } else if seed & REVERT != 0 {
+        mix.suit_a_revert(&mut dice, hosts);
+    } else if seed & VETOES != 0 {
+        mix.suit_vetoes(&mut dice);
+    }
+    if seed & FAILOVER != 0 {
+        mix.add_roaming_store(&mut dice);
+        // In every other run of 200 seeds, standbys follow however small the store is.
+        if seed as u32 / 200 % 2 == 1 && !is_untuned {
+            mix.config.follow_bytes = 0;
+        }
+    }
+    mix.config.disks_are_never_restored = !is_untuned && (seed % 4 == 3) != (seed & TWIN != 0);
+    mix.workload.has_last_calls = seed & LAST_CALLS != 0;
+    (mix, dice)
+}
+
 fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
-    let draw = || {
-        let mut dice = Dice::new(
-            seed & !(TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER | VETOES),
-        );
-        let mut mix = Mix::draw(&mut dice, hosts);
-        if seed & REVERT != 0 && seed & AMNESIA != 0 {
-            mix.suit_amnesia(&mut dice, hosts);
-        } else if seed & REVERT != 0 {
-            mix.suit_a_revert(&mut dice, hosts);
-        } else if seed & VETOES != 0 {
-            mix.suit_vetoes(&mut dice);
-        }
-        if seed & FAILOVER != 0 {
-            mix.add_roaming_store(&mut dice);
-            // In every other run of 200 seeds, standbys follow however small the store is.
-            if seed as u32 / 200 % 2 == 1 {
-                mix.config.follow_bytes = 0;
-            }
-        }
-        mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
-        mix.workload.has_last_calls = seed & LAST_CALLS != 0;
-        (mix, dice)
-    };
+    let draw = || draw_mix(seed, hosts);
     let (mix, dice) = draw();
     if let Some(tracer) = &mut tracer {
         tracer(format_args!("seed {seed}: {mix:?}"));
@@ -470,6 +475,16 @@ impl World {
 mod tests {
     use super::*;
     use crate::Judge;
+
+    #[test]
+    fn an_untuned_seed_has_the_default_settings_and_six_replicas() {
+        for seed in (0..400).flat_map(|it| [it, it | TWIN | FAILOVER]) {
+            let config = draw_mix(seed | UNTUNED, None).0.config;
+            assert_eq!(config.placement.guardians(0).len(), 5);
+            let default = amalgam_core::Config::new(0, config.placement.clone());
+            assert_eq!(format!("{config:?}"), format!("{default:?}"));
+        }
+    }
 
     #[test]
     fn a_run_that_is_out_of_steps_fails_and_returns_in_any_season() {

@@ -3,7 +3,8 @@
 use std::sync::mpsc;
 
 use amalgam_sim::{
-    Campaign, Case, Cost, DEFAULTS, LAST_CALLS, SEEDS_FOR_RARE_PATHS, TWIN, VETOES, cost, run,
+    Campaign, Case, Cost, DEFAULTS, FAILOVER, LAST_CALLS, SEEDS_FOR_RARE_PATHS, TWIN, UNTUNED,
+    VETOES, cost, run,
 };
 
 /// Each of these once failed. What a seed does changes with the code, so most no longer play their bugs. A bug
@@ -21,7 +22,9 @@ const ONCE_FAILED: &[u64] = &[
     140963457, 770570681, 7203816, 6021898, 5003017, 25322, 104285, 201002469, 2199223258089,
     2199223263892, 2199223264365, 2199023258508, 5004371, 2199032355565, 2199031362172,
     2199032356951, 1099821695823, 1099821720803, 70368744179182, 70368744179738, 70368744179846,
-    70368744181805, 281088611, 1861, 1099511628681,
+    70368744181805, 281088611, 1861, 1099511628681, 2077, 880018118, 2199903273670, 2199903256239,
+    37384275353003, 37384275348563, 37384275352107, 37384275345065, 2199793258157, 2199793257783,
+    72007868, 10995996282726, 28588182328880,
 ];
 
 #[test]
@@ -36,8 +39,19 @@ fn the_twins_of_two_thousand_seeds_break_no_promise() {
 }
 
 #[test]
-fn the_default_settings_break_no_promise_in_two_thousand_seeds() {
+fn frequent_rollbacks_break_no_promise_in_two_thousand_seeds() {
     run_two_thousand_seeds(DEFAULTS);
+}
+
+#[test]
+fn the_default_settings_break_no_promise_with_six_replicas() {
+    for (first, seeds) in [(UNTUNED | DEFAULTS, 400), (UNTUNED | DEFAULTS | FAILOVER, 100)] {
+        let campaign = Campaign::run(first..first + seeds, None, 4, |_, _| true);
+        assert_eq!(campaign.violations.first_key_value(), None);
+        for path in ["sim_set_backs", "takeovers", "gaps_closed_by_fence", "aborts_deadlock"] {
+            assert!(campaign.reached[path] > seeds / 10, "few seeds reached {path}");
+        }
+    }
 }
 
 #[test]
@@ -80,20 +94,6 @@ fn assert_once_failed_pass(twin: u64) {
     for seed in ONCE_FAILED.iter().map(|&seed| seed | twin) {
         assert_eq!(run(seed, None, None).violation, None, "seed {seed}");
     }
-}
-
-// Known issue: journal/bugs/comparing-host-holds-up-a-fence.md
-#[test]
-#[should_panic(expected = "waits for commits that its host may lack")]
-fn a_store_opens_although_a_birth_host_still_compares_its_log() {
-    assert_eq!(run(10995996282726, None, None).violation, None);
-}
-
-// Known issue: journal/bugs/rollback-elsewhere-restarts-a-store.md
-#[test]
-#[should_panic(expected = "on host 0 is not running")]
-fn calls_do_not_fail_at_a_store_that_undoes_a_rolled_back_hosts_work() {
-    assert_eq!(run(28588182328880, None, None).violation, None);
 }
 
 #[test]

@@ -28,6 +28,18 @@ impl World {
 
 #[test]
 fn six_replicas_open_after_a_power_loss_with_any_host_down_and_any_two_bad_disks() {
+    // A second of that is the wait for the sixth.
+    assert_open_after_a_power_loss_within(1350);
+}
+
+// Known issue: journal/bugs/power-loss-waits-a-second-for-a-dead-host.md
+#[test]
+#[should_panic(expected = "they open late")]
+fn six_replicas_open_half_a_second_after_a_power_loss_with_any_host_down() {
+    assert_open_after_a_power_loss_within(500);
+}
+
+fn assert_open_after_a_power_loss_within(limit_ms: u64) {
     let pairs = (0..6).flat_map(|old| (0..6).map(move |other| (old, other)));
     let cases = pairs.flat_map(|(old, other)| (1..6).map(move |down| [old, other, down]));
     for case @ [old, other, down] in cases.filter(|[a, b, c]| a != b && b != c && a != c) {
@@ -39,8 +51,8 @@ fn six_replicas_open_after_a_power_loss_with_any_host_down_and_any_two_bad_disks
                 if is_other_empty { MemoryStorage::new() } else { backups[other as usize].clone() };
             world.shelf.insert(other, disk);
             (0..6).filter(|&host| host != down).for_each(|host| world.start(host));
-            // A second of that is the wait for the sixth.
-            assert!(world.reopen().is_some_and(|took| took < ms(1350)), "{case:?}");
+            let took = world.reopen().unwrap_or_else(|| panic!("{case:?} stays closed"));
+            assert!(took < ms(limit_ms), "they open late: {case:?}");
             assert_eq!(world.records_of_host_0(), Some(100), "{case:?}");
             world.force(1);
         }

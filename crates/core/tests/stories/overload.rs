@@ -131,6 +131,24 @@ fn a_slow_server_or_a_far_one_holds_nobody_back() {
     assert_eq!(let_in_after(|_| 10, Delay::InNetwork), CROWD, "it is only further than another");
 }
 
+// Known issue: journal/bugs/slow-server-gets-a-long-queue.md
+#[test]
+#[should_panic(expected = "all queue at the server")]
+fn a_server_with_a_long_queue_holds_back_its_own_callers() {
+    let (mut stage, owner) = after_load(1, |_| 1, false);
+    let server = stage.server(2, "s");
+    work(&mut stage, [owner, server], 30, 40, |running| running, Delay::InServer);
+    crowd_in(&mut stage, owner, 10_000);
+    for notice in Vec::from_iter(std::iter::from_fn(|| stage.next(owner))) {
+        if let Notice::Begun(begun) = notice {
+            stage.send_call(owner, None, begun.txn, server);
+        }
+    }
+    let calls =
+        std::iter::from_fn(|| stage.next(server)).filter(|it| matches!(it, Notice::Invoke(_)));
+    assert!(calls.count() < 40, "all queue at the server");
+}
+
 #[test]
 fn calls_that_stay_slow_while_a_crowd_is_held_back_become_usual_only_after_ten_seconds() {
     for (rounds, crowd, is_limited) in

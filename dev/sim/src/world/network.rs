@@ -65,8 +65,9 @@ pub struct Network {
     noisy_until: FxHashMap<(HostId, HostId), Time>,
     pub cuts: Vec<Cut>,
     pub censors: Vec<Censor>,
-    /// When a censor last kept each host from hearing a fence, or from logging one.
-    gagged_at: FxHashMap<HostId, Time>,
+    /// When a censor last stopped a host's fence to a birth host, and a ward's append to a guardian.
+    fence_censored_at: FxHashMap<(HostId, HostId), Time>,
+    append_censored_at: FxHashMap<(HostId, HostId), Time>,
     /// Records that one replica fetches from another take this much longer, and so does each read
     /// of a log's readback. That stands for servers with far more state than a run has time to write.
     pub fetch_delay: Duration,
@@ -103,14 +104,16 @@ impl Censor {
 impl Network {
     pub fn new(speeds: Speeds) -> Self {
         let (noise, cuts, censors, fetch_delay, last_arrivals, last_packets) = Default::default();
-        let (packet_time, busy_until, noisy_until, gagged_at) = Default::default();
+        let (packet_time, busy_until, noisy_until) = Default::default();
+        let (fence_censored_at, append_censored_at) = Default::default();
         Self {
             speeds,
             noise,
             noisy_until,
             cuts,
             censors,
-            gagged_at,
+            fence_censored_at,
+            append_censored_at,
             fetch_delay,
             packet_time,
             busy_until,
@@ -134,9 +137,21 @@ impl Network {
         troubles.max().unwrap_or_default()
     }
 
-    /// Such a host answers no fence. But unlike one behind a cut it answers its guardians, so none takes over.
-    pub fn gagged_at(&self, host: HostId) -> Time {
-        self.gagged_at.get(&host).copied().unwrap_or_default()
+    /// When censors last kept a birth host from hearing this host's fence, or from logging it at the `needed` number of
+    /// its guardians. Unlike one behind a cut it goes on answering their probes, so none takes over.
+    pub fn gagged_at(
+        &self,
+        host: HostId,
+        birth: HostId,
+        guardians: &[HostId],
+        needed: usize,
+    ) -> Time {
+        let at = |times: &FxHashMap<_, Time>, link| times.get(&link).copied().unwrap_or_default();
+        let mut appends =
+            Vec::from_iter(guardians.iter().map(|&it| at(&self.append_censored_at, (birth, it))));
+        appends.sort_unstable();
+        let lost_majority_at = appends.into_iter().take(needed).max().unwrap_or_default();
+        lost_majority_at.max(at(&self.fence_censored_at, (host, birth)))
     }
 
     pub fn note_noise(&mut self, from: HostId, to: HostId, until: Time) {
@@ -167,14 +182,17 @@ impl Network {
     ) -> Passage {
         if self.censors.iter().any(|censor| censor.stops(now, from, to, message)) {
             self.note_noise(from, to, now);
-            let gagged = match message {
-                Message::Fence(fence) => Some(to).filter(|&it| it == fence.birth),
-                Message::Replica(it) if matches!(it.body, Some(Body::Append(_))) => {
-                    Some(from).filter(|&host| host == it.group)
+            match message {
+                Message::Fence(it) if (it.host, it.birth) == (from, to) => {
+                    self.fence_censored_at.insert((from, to), now);
                 }
-                _ => None,
-            };
-            self.gagged_at.extend(gagged.map(|host| (host, now)));
+                Message::Replica(it)
+                    if it.group == from && matches!(it.body, Some(Body::Append(_))) =>
+                {
+                    self.append_censored_at.insert((from, to), now);
+                }
+                _ => {}
+            }
             return Passage::Lost { noticed: false };
         }
         let mut sent = now;
