@@ -9,13 +9,15 @@ On real processes a commit [stayed undecided](bugs/leader-that-cannot-force-keep
 | --- | --- |
 | The leader makes way once an entry has waited for half a second | Built twice, and undone. It [deposed wards beside disks that were merely slow](bugs/ward-that-made-way-deposes-every-successor.md). A leader cannot tell cut from dead, or hung from slow |
 | Send by way of another member to every silent follower | Tried in a sketch. Five more tests failed, and a dead guardian would double part of its ward's traffic for minutes |
-| **Do that only while a quorum is lacking** | In the sketch the same faults left commits undecided for 0.2 s. No term ends, and nothing aborts |
+| Do that only while a quorum is lacking | In the sketch the same faults left commits undecided for 0.2 s. But a full network makes followers silent too, and the copies then kept it full: 48 simulated hosts committed nothing from 12 to 18 s after a cut had ended, where 540 commits are demanded. The sketch had not been run under load |
+| **Send only a poll that way, and all else only if its answer beats the direct one** | That test passes. Two hops seldom beat one that is merely slow. No term ends, and nothing aborts |
 
 ## The rules
-- A leader opens a detour to a follower that has left three polls unanswered, which takes 200 ms, while it lacks a quorum for an entry or a poll. Each further retry takes the next member that answers.
-- It counts unanswered polls, and not silence. Behind a one-way cut a follower keeps probing, and so is never silent. The sketch had a second rule for that.
+- A leader polls by a detour a follower that has left three polls unanswered, which takes 200 ms, if it lacks a quorum for an entry or a poll, or if that follower probes it. Each further retry takes the next member that answers.
+- It counts unanswered polls, and not silence. Behind a one-way cut a follower keeps probing, and so is never silent.
+- The rule for probes was left out at first. A guardian that the quorum did not need then never learned an outcome that it asked for, where the ward used to be deposed.
 - Messages go both ways, directly and by the detour. Replicas already bear repeated and reordered messages, so safety needs no new argument.
-- A follower that gets an append or a poll by a detour replies by it too. Nothing else opens one, or two hosts would keep each other's open.
+- A follower answers such a poll both ways. Its other messages take the detour only once an append has come by it.
 - A detour ends after 5 s, since nothing shows that a link is back. While the faults last, one commit in every 5 s therefore waits 200 ms more.
 - Only members pass messages on, only between members, and only once. The receiver refuses a sender that was removed. It also refuses a member in between that knows of fewer shut-outs than it does, since that one may have accepted a void key.
 - The two fields belong to protocol 12. A host of protocol 11 would take a passed message for that of the member in between.

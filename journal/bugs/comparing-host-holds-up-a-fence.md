@@ -13,7 +13,7 @@ The store waited for a birth host's answer to its fence. That host led its group
 The trace shows its questions going down the cut link for the whole time, although two other hosts had answered, and could have passed them on.
 
 ## The fix
-Every 300 ms a roll call also asks through a host that has answered. It used to do so only after its wait, since a detour in every round [made commits late after a blackout](cut-link-after-a-reboot-fails-nested-calls.md).
+In each round of its wait, a roll call also asks one of the silent hosts through one that has answered. It used to take detours only after the wait, since those for all silent hosts [made commits late after a blackout](cut-link-after-a-reboot-fails-nested-calls.md).
 
 The birth host could instead answer fences while it compares. But if its group was restored, the store would then open without a commit that the true disks still hold.
 

@@ -22,7 +22,7 @@ It repeated in 2 of 2 runs, with six hosts and with twelve. With the same cut an
 The pair is first noticed at the root, since host 1 sees no ballot of host 0. `Comparison::mediate` (txn/branch/returns.rs) assumes that the noticing host reaches both. Here it is one of the two, so it sends its offer over the cut link, or to itself if its own set names the other.
 
 ## The fix
-A roll call also goes through a host that has answered, another each time, and [every 300 ms at most](comparing-host-holds-up-a-fence.md). Doing so in every round made commits late after a simulated blackout. An offer also goes through the host that has brought the ballot.
+A roll call also goes through a host that has answered, another each time. During the wait [only one question of each round does](comparing-host-holds-up-a-fence.md), since all of them made commits late after a simulated blackout. An offer also goes through the host that has brought the ballot.
 
 ## What it costs
 Up to twice the messages for each host that stays silent.

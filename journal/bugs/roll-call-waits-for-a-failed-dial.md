@@ -13,7 +13,7 @@ A roll call asks a host's guardians only once that host counts as down. But it s
 A real daemon gives a dial up after `patience_ms`. It was not seen on real processes.
 
 ## The fix
-A question that has had no answer for `patience_ms` goes to the guardians too, as a fence does. In a wide fleet the relay pings the host, since it does not know how long the asker has waited.
+A question also goes to the guardians once a host that started with this one should long have answered. That is `patience_ms` after the start, and a second more among six replicas, which wait for a dead member. In a wide fleet the relay pings the host, since it does not know how long the asker has waited.
 
 To ping from every roll call was tried first. But a host behind a cut then counted as down, and calls to it failed for up to a second after the cut had ended. Two stories showed that.
 

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Range,
     sync::Mutex,
     thread::{self, Builder},
 };
@@ -155,18 +154,18 @@ impl Campaign {
     /// Runs the seeds on so many threads. `on_report` sees each result as it comes, and returns
     /// whether to go on.
     pub fn run(
-        seeds: Range<u64>,
+        seeds: impl Iterator<Item = u64> + Send,
         hosts: Option<u32>,
         threads: usize,
         on_report: impl Fn(u64, &Report) -> bool + Sync,
     ) -> Self {
-        let (seeds, campaign) = (Mutex::new(seeds), Mutex::new(Self::default()));
-        let next_seed = || seeds.lock().expect("no worker panics").next();
+        let (seeds, campaign) = (Mutex::new(Some(seeds)), Mutex::new(Self::default()));
+        let next_seed = || seeds.lock().expect("no worker panics").as_mut()?.next();
         let work = || {
             while let Some(seed) = next_seed() {
                 let report = run_apart(seed, hosts);
                 if !on_report(seed, &report) {
-                    *seeds.lock().expect("no worker panics") = 0..0;
+                    *seeds.lock().expect("no worker panics") = None;
                 }
                 campaign.lock().expect("no worker panics").add(seed, report);
             }

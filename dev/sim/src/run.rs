@@ -101,6 +101,11 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
     run_within(STEPS_MAX, seed, hosts, tracer)
 }
 
+/// Whether a full run of this seed begins with a machine that is set back, if its groups can bear that.
+pub fn is_set_back(seed: u64) -> bool {
+    (seed & !TWIN) % SEEDS_PER_SET_BACK == 10 || seed & DEFAULTS != 0 && seed.is_multiple_of(3)
+}
+
 fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     let bits = TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER | VETOES | UNTUNED;
     let mut dice = Dice::new(seed & !bits);
@@ -147,9 +152,7 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
         world.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
         world.audit()
     } else {
-        if (seed & !TWIN) % SEEDS_PER_SET_BACK == 10
-            || seed & DEFAULTS != 0 && seed.is_multiple_of(3)
-        {
+        if is_set_back(seed) {
             world.prologue(twin());
         }
         world.all_seasons()

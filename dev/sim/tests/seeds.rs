@@ -4,7 +4,7 @@ use std::sync::mpsc;
 
 use amalgam_sim::{
     Campaign, Case, Cost, DEFAULTS, FAILOVER, LAST_CALLS, SEEDS_FOR_RARE_PATHS, TWIN, UNTUNED,
-    VETOES, cost, run,
+    VETOES, cost, is_set_back, run,
 };
 
 /// Each of these once failed. What a seed does changes with the code, so most no longer play their bugs. A bug
@@ -38,9 +38,14 @@ fn the_twins_of_two_thousand_seeds_break_no_promise() {
     run_two_thousand_seeds(TWIN);
 }
 
+/// The other seeds take the same course with this bit as without.
 #[test]
-fn frequent_rollbacks_break_no_promise_in_two_thousand_seeds() {
-    run_two_thousand_seeds(DEFAULTS);
+fn further_rollbacks_break_no_promise_in_two_thousand_seeds() {
+    let seeds =
+        (0..2 * SEEDS_FOR_RARE_PATHS).filter(|&it| is_set_back(it | DEFAULTS) != is_set_back(it));
+    let campaign = Campaign::run(seeds.map(|it| it | DEFAULTS), None, threads(), |_, _| true);
+    assert_eq!(campaign.violations.first_key_value(), None);
+    assert!(campaign.reached["sim_set_backs"] > campaign.runs / 2);
 }
 
 #[test]
@@ -70,10 +75,13 @@ fn owners_hear_the_true_reason_when_servers_veto_beside_many_calls() {
     assert!(campaign.reached["aborts_vetoed"] > 180);
 }
 
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}
+
 fn run_two_thousand_seeds(first: u64) {
     let seeds = first..first + 2 * SEEDS_FOR_RARE_PATHS;
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::run(seeds, None, threads, |_, report| report.violation.is_none());
+    let campaign = Campaign::run(seeds, None, threads(), |_, report| report.violation.is_none());
     if let Some((seed, violation)) = campaign.violations.first_key_value() {
         panic!("seed {seed}: {violation}");
     }

@@ -76,16 +76,16 @@ pub(super) fn flush(cx: &mut Context) {
         answer_for(cx, host);
     }
     if let Some((hosts, since)) = cx.comparison.roll_call.take_round(cx.now, &cx.config.placement) {
-        let detour = cx.comparison.roll_call.next_detour(cx.now);
-        for host in hosts {
-            if relays::are_used(&cx.config) {
+        if relays::are_used(&cx.config) {
+            for host in hosts {
                 let relay = relays::choose(cx, host, since);
                 send(cx, relay, question(cx, host));
-            } else {
-                ask(cx, question(cx, host), cx.now.since(since) >= cx.config.patience);
-                if let Some(detour) = detour {
-                    send(cx, detour, question(cx, host));
-                }
+            }
+        } else {
+            let is_overdue = cx.comparison.roll_call.is_overdue(cx.now);
+            hosts.into_iter().for_each(|host| ask(cx, question(cx, host), is_overdue));
+            if let Some((detour, hosts)) = cx.comparison.roll_call.next_detour(cx.now) {
+                hosts.into_iter().for_each(|host| send(cx, detour, question(cx, host)));
             }
         }
     }

@@ -56,7 +56,7 @@ pub(crate) struct Comparison {
 }
 
 impl Comparison {
-    pub fn new(host: HostId) -> Self {
+    pub fn new(host: HostId, now: Time) -> Self {
         Self {
             host,
             generation: None,
@@ -65,7 +65,7 @@ impl Comparison {
             suspected: BTreeMap::new(),
             losses: BTreeMap::new(),
             accepting: None,
-            roll_call: RollCall::new(host),
+            roll_call: RollCall::new(host, now),
             exchange: Exchange::default(),
         }
     }

@@ -22,11 +22,10 @@ const WAIT: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(150);
 const ASK_INTERVAL_RELAYED: Duration = Duration::from_millis(500);
 const ASK_INTERVAL_OPEN: Duration = Duration::from_millis(500);
-/// Detours in every round would take the processors from the hosts that are starting.
-const DETOUR_INTERVAL: Duration = Duration::from_millis(300);
 
 pub struct RollCall {
     host: HostId,
+    started_at: Time,
     /// The replicas of its own group that have started without proof. None once it has begun.
     unproven: Option<BTreeSet<HostId>>,
     is_vouched_for: bool,
@@ -39,6 +38,7 @@ pub struct RollCall {
     returned: BTreeSet<HostId>,
     /// Those that have answered themselves, the next to pass a question on first.
     detours: VecDeque<HostId>,
+    detours_taken: usize,
     rounds: Option<Rounds>,
 }
 
@@ -48,16 +48,18 @@ struct Rounds {
     until: Time,
     interval: Duration,
     ask_at: Time,
-    detour_at: Time,
+    /// Hosts that have started with this one have had the time to answer by then.
+    overdue_at: Time,
     /// Otherwise it opens meanwhile.
     must_wait: bool,
 }
 
 impl RollCall {
-    pub fn new(host: HostId) -> Self {
+    pub fn new(host: HostId, now: Time) -> Self {
         let (silent, asked, uncompared, returned) = Default::default();
         Self {
             host,
+            started_at: now,
             unproven: Some([host].into()),
             is_vouched_for: false,
             silent,
@@ -65,6 +67,7 @@ impl RollCall {
             uncompared,
             returned,
             detours: VecDeque::new(),
+            detours_taken: 0,
             rounds: None,
         }
     }
@@ -117,13 +120,14 @@ impl RollCall {
         self.uncompared = self.silent.clone();
         // A dead host's guardians can answer only once they have stopped waiting for it.
         let may_wait = Quorums::of(guardians.len() + 1).recovers_by_count();
-        let until = now + if may_wait { WAIT + STRAGGLER_WAIT } else { WAIT };
+        let gate_time = if may_wait { STRAGGLER_WAIT } else { Duration::ZERO };
+        let until = now + gate_time + WAIT;
         self.rounds = (!self.silent.is_empty()).then(|| Rounds {
             since: now,
             until,
             interval: if relays::are_used(config) { ASK_INTERVAL_RELAYED } else { ASK_INTERVAL },
             ask_at: now,
-            detour_at: now + DETOUR_INTERVAL,
+            overdue_at: (self.started_at + gate_time + config.patience).max(now + 2 * ASK_INTERVAL),
             must_wait: !(self.is_vouched_for || config.disks_are_never_restored),
         });
     }
@@ -173,12 +177,21 @@ impl RollCall {
         Some((self.uncompared.clone(), since))
     }
 
-    /// A host through which this round's questions go too, since only the direct link may be cut.
-    pub fn next_detour(&mut self, now: Time) -> Option<HostId> {
-        self.rounds.as_mut().filter(|it| it.detour_at <= now)?.detour_at = now + DETOUR_INTERVAL;
+    /// Whether the guardians of those that are still silent should be asked too.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.rounds.as_ref().is_some_and(|it| it.overdue_at <= now)
+    }
+
+    /// A host through which this round's questions go too, since only the direct link may be cut, and whose they are.
+    /// While this host waits it is one in turn, or the questions would take the processors from hosts that are starting.
+    pub fn next_detour(&mut self, now: Time) -> Option<(HostId, Vec<HostId>)> {
+        let rounds = self.rounds.as_ref().filter(|it| now > it.since)?;
         let detour = self.detours.pop_front()?;
         self.detours.push_back(detour);
-        Some(detour)
+        self.detours_taken += 1;
+        let count = if rounds.must_wait { 1 } else { self.uncompared.len() };
+        let first = self.detours_taken.checked_rem(self.uncompared.len())?;
+        Some((detour, self.uncompared.iter().cycle().skip(first).take(count).copied().collect()))
     }
 
     /// The hosts to ask now because they are back. There is a link to each.

@@ -114,7 +114,7 @@ impl Host {
                 replicas: Replicas::recover(&config, storage, now, seed)?,
                 servers: Servers::default(),
                 peers: Peers::new(&config),
-                comparison: Comparison::new(config.host),
+                comparison: Comparison::new(config.host, now),
                 news: Default::default(),
                 strain: Default::default(),
                 marks: Default::default(),

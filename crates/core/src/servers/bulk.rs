@@ -27,14 +27,6 @@ pub(crate) struct Bulk {
     turns: VecDeque<SessionId>,
 }
 
-/// The size of the request's record, if that is bulk.
-fn bulk_bytes(request: &Request) -> Option<usize> {
-    match request {
-        Request::Write(Write { txn: None, data, .. }) => Some(data.len()),
-        _ => None,
-    }
-}
-
 impl Bulk {
     /// Gives the request back if it may be handled now, and otherwise keeps it.
     pub fn pass(&mut self, cx: &mut Context, from: SessionId, request: Request) -> Option<Request> {
@@ -85,10 +77,17 @@ impl Bulk {
     }
 
     fn has_room(&self, cx: &Context, writer: SessionId, request: &Request) -> bool {
-        let Some(bytes) = bulk_bytes(request) else { return true };
         let most = BYTES_MAX.min(cx.config.segment_bytes as usize);
-        let own = self.bytes_by_writer.get(&writer).unwrap_or(&0);
-        self.bytes <= most || own + bytes <= most / SMALL_DIVISOR
+        if self.bytes <= most {
+            return true;
+        }
+        let own = self.bytes_by_writer.get(&writer).copied().unwrap_or(0);
+        match request {
+            Request::Write(Write { txn: None, data, .. }) => {
+                own + data.len() <= most / SMALL_DIVISOR
+            }
+            _ => own <= most,
+        }
     }
 
     fn settle(&mut self, settled: u64) {

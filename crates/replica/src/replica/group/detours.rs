@@ -1,8 +1,8 @@
 //! Goes around a cut link.
 //!
-//! A leader that lacks a quorum cannot tell a dead follower from one that only it cannot reach. So it sends such a
-//! follower everything a second time, by way of a member that answers, and the follower replies the same way. No term
-//! ends for that, and nothing aborts. To the receiver the second copy is a message that the network has repeated.
+//! A leader cannot tell a dead follower from one that only it cannot reach. So it also polls such a follower by way of
+//! a member that answers. If the answer comes that way first, the link is cut and not just slow. All their messages then
+//! go by the detour too. No term ends for that, and to the receiver a second copy is one that the network has repeated.
 
 use std::time::Duration;
 
@@ -25,20 +25,34 @@ pub struct Detours(Vec<Detour>);
 struct Detour {
     to: HostId,
     via: HostId,
-    until: Time,
+    /// Polls and their answers take it at that moment, and all messages until the second.
+    tried_at: Time,
+    open_until: Time,
 }
 
 impl Detours {
+    /// Has this turn's polls, and answers to polls, go that way too.
+    pub fn try_out(&mut self, to: HostId, via: HostId, turn: &Turn) {
+        let open_until = self.0.iter().find(|it| it.to == to).map(|it| it.open_until);
+        self.set(to, via, open_until.unwrap_or_default(), turn);
+    }
+
     pub fn open(&mut self, to: HostId, via: HostId, turn: &Turn) {
+        self.set(to, via, turn.now + DETOUR_TIME, turn);
+    }
+
+    fn set(&mut self, to: HostId, via: HostId, open_until: Time, turn: &Turn) {
         if turn.directory.map.protocol() >= DETOURS_SINCE {
-            self.0.retain(|it| it.to != to && turn.now < it.until);
-            self.0.push(Detour { to, via, until: turn.now + DETOUR_TIME });
+            self.0.retain(|it| it.to != to);
+            self.0.push(Detour { to, via, tried_at: turn.now, open_until });
         }
     }
 
-    /// The member through which messages to this host go too.
-    pub fn via(&self, now: Time, to: HostId) -> Option<HostId> {
-        self.0.iter().find(|it| it.to == to && now < it.until).map(|it| it.via)
+    /// The member through which this message goes too.
+    pub fn via(&self, now: Time, to: HostId, body: &Body) -> Option<HostId> {
+        let detour = self.0.iter().find(|it| it.to == to)?;
+        let is_trial = now == detour.tried_at && matches!(body, Body::Poll(_) | Body::Polled(_));
+        (is_trial || now < detour.open_until).then_some(detour.via)
     }
 }
 
@@ -65,9 +79,15 @@ impl Group {
             (None, Some(it))
                 if is_peer(from) && is_peer(it.sender) && it.shut_outs >= shut_outs =>
             {
-                // Only a leader's messages count, or the two would keep each other's detours open.
-                if matches!(message.body, Some(Body::Append(_) | Body::Poll(_))) {
-                    self.post.detours.open(it.sender, from, turn);
+                let is_missed =
+                    self.seat_of(it.sender).is_some_and(|seat| self.may_be_cut_off(seat));
+                match message.body {
+                    Some(Body::Poll(_)) => self.post.detours.try_out(it.sender, from, turn),
+                    Some(Body::Polled(_)) if is_missed => {
+                        self.post.detours.open(it.sender, from, turn)
+                    }
+                    Some(Body::Append(_)) => self.post.detours.open(it.sender, from, turn),
+                    _ => {}
                 }
                 Some((it.sender, message))
             }

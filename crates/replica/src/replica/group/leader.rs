@@ -214,28 +214,32 @@ impl Group {
         follower.retry_at = Some(turn.now + backoff(follower.silences).max(turn.answer_time));
         follower.absence += backoff(follower.silences - 1).max(turn.answer_time);
         follower.unanswered = follower.unanswered.saturating_add(1);
-        let unanswered = follower.unanswered;
         if follower.silences == SILENCES_UNTIL_THROTTLED {
             self.node.throttle(seat);
         }
         turn.out.count("guardians_retried");
-        if unanswered >= SILENCES_UNTIL_THROTTLED
-            && !self.reached_by_majority().covers(self.asked())
-        {
-            self.open_detour(seat, unanswered, turn);
+        if !self.reached_by_majority().covers(self.asked()) {
+            self.try_detour(seat, turn);
         }
         self.poll(seat, turn);
         self.send_gathered(seat, turn);
     }
 
-    /// Each try takes the next of the members that answer, since their links may be cut too.
-    fn open_detour(&mut self, seat: Seat, tries: u32, turn: &Turn) {
-        let Some(leader) = self.role.leader() else { return };
-        let answers = |&it: &Seat| leader.followers[it].unanswered < SILENCES_UNTIL_THROTTLED;
-        let members = &self.store.promises.roster.members;
-        let heard = Vec::from_iter(self.others().filter(answers));
-        if let Some(at) = (tries as usize).checked_rem(heard.len()) {
-            self.post.detours.open(members[seat], members[heard[at]], turn);
+    /// It leads, and that follower has long left its polls unanswered.
+    pub(super) fn may_be_cut_off(&self, seat: Seat) -> bool {
+        self.role
+            .leader()
+            .is_some_and(|it| it.followers[seat].unanswered >= SILENCES_UNTIL_THROTTLED)
+    }
+
+    /// Each retry takes the next of the members that answer, since their links may be cut too.
+    fn try_detour(&mut self, seat: Seat, turn: &Turn) {
+        let Some(leader) = self.role.leader().filter(|_| self.may_be_cut_off(seat)) else { return };
+        let unanswered = |seat: Seat| leader.followers[seat].unanswered;
+        let heard = Vec::from_iter(self.others().filter(|&it| unanswered(it) <= 1));
+        if let Some(at) = (unanswered(seat) as usize).checked_rem(heard.len()) {
+            let members = &self.store.promises.roster.members;
+            self.post.detours.try_out(members[seat], members[heard[at]], turn);
         }
     }
 
@@ -291,6 +295,8 @@ impl Group {
         let follower = &mut leader.followers[from];
         follower.silences = 0;
         follower.awaits_round.get_or_insert(leader.round + 1);
+        // Somebody there waits for this log, whether or not the leader needs that follower.
+        self.try_detour(from, turn);
         self.poll_all(turn);
     }
 

@@ -77,6 +77,7 @@ impl Group {
         }
         let frame = self.frame_promised_by(&body);
         let Some(to) = self.host_in(to) else { return };
+        let detour = self.post.detours.via(turn.now, to, &body);
         // Stamped now, so that an answer to one incarnation never passes for one to the next.
         let message = GroupMessage {
             group: self.store.group,
@@ -93,7 +94,7 @@ impl Group {
             passed_on: None,
             body: Some(body),
         };
-        if let Some(via) = self.post.detours.via(turn.now, to) {
+        if let Some(via) = detour {
             turn.out.count("replica_detours");
             let copy = GroupMessage { pass_to: Some(to), ..message.clone() };
             self.post.hold(frame, Word::ToReplica(via, copy), turn);
