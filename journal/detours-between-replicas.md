@@ -16,8 +16,8 @@ On real processes a commit [stayed undecided](bugs/leader-that-cannot-force-keep
 - A leader polls by a detour a follower that has left three polls unanswered, which takes 200 ms, if it lacks a quorum for an entry or a poll, or if that follower probes it. Each further retry takes the next member that answers.
 - It counts unanswered polls, and not silence. Behind a one-way cut a follower keeps probing, and so is never silent.
 - The rule for probes was left out at first. A guardian that the quorum did not need then never learned an outcome that it asked for, where the ward used to be deposed.
-- Messages go both ways, directly and by the detour. Replicas already bear repeated and reordered messages, so safety needs no new argument.
-- A follower answers such a poll both ways. Its other messages take the detour only once an append has come by it.
+- Once a detour is open, messages go both ways, directly and by the detour. Replicas already bear repeated and reordered messages, so safety needs no new argument.
+- A follower answers such a poll only by the detour, so that a direct answer shows that the link works both ways. Its other messages take the detour only once an append has come by it.
 - A detour ends after 5 s, since nothing shows that a link is back. While the faults last, one commit in every 5 s therefore waits 200 ms more.
 - Only members pass messages on, only between members, and only once. The receiver refuses a sender that was removed. It also refuses a member in between that knows of fewer shut-outs than it does, since that one may have accepted a void key.
 - The two fields belong to protocol 12. A host of protocol 11 would take a passed message for that of the member in between.

@@ -89,26 +89,3 @@ fn a_wide_fleet_on_shared_cores_keeps_four_fifths_of_its_peak_at_twice_the_load(
     println!("{peak} a second, and {overloaded} at twice the load");
     assert!(peak >= 280 && 5 * overloaded >= 4 * peak);
 }
-
-#[test]
-fn tmp_margin() {
-    let mut all = vec![];
-    for seed in 1..=16 {
-        let faults = ["power_loss@2s+1s:0-10", "power_loss@2s+5s:11"].map(|it| it.parse().unwrap());
-        let workload = Workload { faults: faults.into(), ..Workload::new(12, 6, 150.0, 6.0, seed) };
-        let trace: Trace = workload.trace().collect();
-        let (stories, _) = play(&trace, Conditions { replicas: 6, ..conditions(2) }, seed);
-        let worst = trace
-            .transactions
-            .iter()
-            .zip(stories)
-            .filter(|(it, _)| {
-                !(it.from == 11 || ops(&it.steps).any(|op| op.host == 11) || it.at_us > 4_000_000)
-            })
-            .map(|(_, s)| s.end.map_or(99_000_000, |e| e.0))
-            .max()
-            .unwrap();
-        all.push(worst / 1000 - 3000);
-    }
-    println!("{all:?} mean {}", all.iter().sum::<u64>() / 16);
-}

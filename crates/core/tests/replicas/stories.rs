@@ -253,7 +253,7 @@ fn a_doubt_does_not_depose_a_ward_that_answers_each_message_in_time() {
 }
 
 #[test]
-fn a_ward_that_hears_its_guardians_but_reaches_only_one_is_deposed_all_the_same() {
+fn a_ward_that_hears_its_guardians_but_reaches_only_one_keeps_none_from_knowing_an_outcome() {
     let mut world = open(0, 4);
     world.weather.cuts.extend([(0, 2), (0, 3)]);
     let txn = world.start_force(1);

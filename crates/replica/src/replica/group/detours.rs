@@ -4,7 +4,7 @@
 //! a member that answers. If the answer comes that way first, the link is cut and not just slow. All their messages then
 //! go by the detour too. No term ends for that, and to the receiver a second copy is one that the network has repeated.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use amalgam_wire::{
     HostId,
@@ -19,40 +19,58 @@ const DETOURS_SINCE: u32 = 12;
 /// Nothing shows that the link is back, so a detour just ends. If it is still needed, that costs one more wait of 200 ms.
 const DETOUR_TIME: Duration = Duration::from_secs(5);
 
+/// By the member that each leads to.
 #[derive(Default)]
-pub struct Detours(Vec<Detour>);
+pub struct Detours(BTreeMap<HostId, Detour>);
 
+#[derive(Default)]
 struct Detour {
-    to: HostId,
     via: HostId,
-    /// Polls and their answers take it at that moment, and all messages until the second.
-    tried_at: Time,
+    /// The next poll or answer to a poll takes it.
+    is_on_trial: bool,
+    /// All messages do until then.
     open_until: Time,
 }
 
+/// The ways that a message takes.
+pub enum Way {
+    Direct,
+    Through(HostId),
+    DirectAndThrough(HostId),
+}
+
 impl Detours {
-    /// Has this turn's polls, and answers to polls, go that way too.
     pub fn try_out(&mut self, to: HostId, via: HostId, turn: &Turn) {
-        let open_until = self.0.iter().find(|it| it.to == to).map(|it| it.open_until);
-        self.set(to, via, open_until.unwrap_or_default(), turn);
-    }
-
-    pub fn open(&mut self, to: HostId, via: HostId, turn: &Turn) {
-        self.set(to, via, turn.now + DETOUR_TIME, turn);
-    }
-
-    fn set(&mut self, to: HostId, via: HostId, open_until: Time, turn: &Turn) {
-        if turn.directory.map.protocol() >= DETOURS_SINCE {
-            self.0.retain(|it| it.to != to);
-            self.0.push(Detour { to, via, tried_at: turn.now, open_until });
+        if let Some(detour) = self.lead_through(to, via, turn) {
+            detour.is_on_trial = true;
         }
     }
 
-    /// The member through which this message goes too.
-    pub fn via(&self, now: Time, to: HostId, body: &Body) -> Option<HostId> {
-        let detour = self.0.iter().find(|it| it.to == to)?;
-        let is_trial = now == detour.tried_at && matches!(body, Body::Poll(_) | Body::Polled(_));
-        (is_trial || now < detour.open_until).then_some(detour.via)
+    fn open(&mut self, to: HostId, via: HostId, turn: &Turn) {
+        if let Some(detour) = self.lead_through(to, via, turn) {
+            detour.open_until = turn.now + DETOUR_TIME;
+        }
+    }
+
+    fn lead_through(&mut self, to: HostId, via: HostId, turn: &Turn) -> Option<&mut Detour> {
+        (turn.directory.map.protocol() >= DETOURS_SINCE).then(|| {
+            let detour = self.0.entry(to).or_default();
+            detour.via = via;
+            detour
+        })
+    }
+
+    /// A poll that came by a detour is answered only by it. So a direct answer shows that the link works both ways.
+    pub fn choose_way(&mut self, now: Time, to: HostId, body: &Body) -> Way {
+        let Some(Detour { via, is_on_trial, open_until }) = self.0.get_mut(&to) else {
+            return Way::Direct;
+        };
+        match body {
+            Body::Polled(_) if mem::take(is_on_trial) => Way::Through(*via),
+            Body::Poll(_) if mem::take(is_on_trial) => Way::DirectAndThrough(*via),
+            _ if now < *open_until => Way::DirectAndThrough(*via),
+            _ => Way::Direct,
+        }
     }
 }
 

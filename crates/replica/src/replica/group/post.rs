@@ -5,7 +5,10 @@ use amalgam_wire::{
     replica::{Appended, Ballot, Body, GroupMessage, Ready},
 };
 
-use super::{Group, detours::Detours};
+use super::{
+    Group,
+    detours::{Detours, Way},
+};
 use crate::{
     Fatal, Outbox, Output,
     log::Location,
@@ -77,7 +80,7 @@ impl Group {
         }
         let frame = self.frame_promised_by(&body);
         let Some(to) = self.host_in(to) else { return };
-        let detour = self.post.detours.via(turn.now, to, &body);
+        let way = self.post.detours.choose_way(turn.now, to, &body);
         // Stamped now, so that an answer to one incarnation never passes for one to the next.
         let message = GroupMessage {
             group: self.store.group,
@@ -94,12 +97,14 @@ impl Group {
             passed_on: None,
             body: Some(body),
         };
-        if let Some(via) = detour {
+        if let Way::Through(via) | Way::DirectAndThrough(via) = way {
             turn.out.count("replica_detours");
             let copy = GroupMessage { pass_to: Some(to), ..message.clone() };
             self.post.hold(frame, Word::ToReplica(via, copy), turn);
         }
-        self.post.hold(frame, Word::ToReplica(to, message), turn);
+        if !matches!(way, Way::Through(_)) {
+            self.post.hold(frame, Word::ToReplica(to, message), turn);
+        }
     }
 
     fn frame_promised_by(&self, body: &Body) -> Option<Location> {
