@@ -10,15 +10,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
 |  | [Parallel calls of one transaction that pass a daemon of 0.2.0 can each read what the other then writes](calls-through-an-old-daemon-are-not-ordered.md) | open |
-|  | [A store can stay closed for seconds while a birth host that has rebooted compares its log with a third host](comparing-host-holds-up-a-fence.md) | open |
 |  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [With four replicas, the log of a dead host replaces no guardian that dies later](dead-ward-and-dead-guardian.md) | open |
-|  | [A host that hears nothing but sends much is called overloaded, so work aborts as `overload` in place of `failure`](deaf-host-passes-for-overloaded.md) | open |
-|  | [A server that writes faster than the disks delays its host's decisions](decision-waits-behind-a-servers-records.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
-|  | [A newly named service that has never opened can stay closed if a standby is listed ahead of its first host](founder-and-standby-refuse-each-other.md) | open |
-|  | [A host that is silent for a second, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | open |
 |  | [A service whose disk is full is restarted at doubling intervals for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | open |
 |  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
@@ -34,7 +29,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H9 | [A deadlock of tens of thousands of waits can be broken late, above all on hosts with only part of a core](knots-on-starved-hosts.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
-|  | [If a birth host is cut from two of its five guardians while a third's disk hangs, its commits stay undecided, with their locks, until one of those faults ends](leader-that-cannot-force-keeps-the-lead.md) | open |
 | S5 | [Hostile servers of several users can delay the breaking of a deadlock among their own callers, if an honest server has very many waits in it, or the hosts are overloaded](liars-of-many-users-can-shield-a-cycle.md) | open |
 |  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | open |
 |  | [A stall at hot keys can turn away owners that do not retry, if its backlog lasts for over a second, or if the keys are PostgreSQL's](long-stall-turns-owners-away.md) | open |
@@ -55,6 +49,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
 |  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | open |
 |  | [If most of a group lose power within a second of a reader's commit, `outcome` says "aborted, or changed nothing"](power-loss-erases-a-readers-commit.md) | open |
+|  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
 |  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | open |
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
@@ -63,13 +58,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
 |  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
-|  | [After a power loss, hosts can open over 5 s late, since they ask a dead host's guardians only once a dial has failed](roll-call-waits-for-a-failed-dial.md) | open |
-|  | [Another host's rollback can restart a store, and calls to it fail meanwhile](rollback-elsewhere-restarts-a-store.md) | open |
 |  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | open |
 |  | [A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort](shared-helper-writes-after-an-abort.md) | open |
-|  | [Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | open |
 | H21 | [A deadlock through a host whose answers are over 700 ms later than the others' can stand for over 3 s](slow-hosts-delay-their-cycles.md) | open |
 |  | [Python tasks that race, and take over a second between their calls, are vetoed even under `transact`](slow-parts-race-again-in-the-retry.md) | open |
+|  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
 |  | [Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it](small-fleet-recovers-slowly-from-a-full-network.md) | open |
@@ -88,6 +81,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | bound |
 |  | [Backups of a much smaller fleet can serve old state](epoch-revived-without-a-census.md) | bound |
 |  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better](false-word-loses-commits.md) | bound |
+|  | [A host that is silent for a second, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | bound |
 |  | [A resource that a Java program registers unchecked can lose a commit without being refused](java-enlisted-resource-is-not-watched.md) | bound |
 |  | [A Java pool serves a table that another client has refilled, or restored alone in MariaDB](java-refilled-table-goes-unnoticed.md) | bound |
 |  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | bound |
@@ -174,6 +168,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Commands panicked when their reader had gone](commands-panic-on-a-closed-pipe.md) | fixed |
 |  | [A host that was behind committed a transaction after its deadline](commit-after-deadline.md) | fixed |
 |  | [The last copies of a commit were dropped in silence after a reopening from a ward that had been set back](commit-written-over-before-a-reopening.md) | fixed |
+|  | [A store can stay closed for seconds while a birth host that has rebooted compares its log with a third host](comparing-host-holds-up-a-fence.md) | fixed |
 |  | [An unused function that computes a setting's name, as in current_setting('app.' || key), vetoes every transaction of two calls that leaves a deferred trigger.](computed-setting-name-vetoes-commits.md) | fixed |
 |  | [`REFRESH MATERIALIZED VIEW CONCURRENTLY` passes a reader's lock, so one transaction reads two values of a row and commits.](concurrent-refresh-passes-a-reader.md) | fixed |
 |  | [A handler's `confirm` succeeded although it had read what a forgotten call wrote](confirm-missed-a-forgotten-write.md) | fixed |
@@ -207,7 +202,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Damage to a log's last forces passed for a torn tail, although its mirror had them](damaged-force-passed-for-a-torn-tail.md) | fixed |
 |  | [One damaged manifest ended a series of backups](damaged-old-cut-stops-all-backups.md) | fixed |
 |  | [A dead copy's knock and a takeover together left a healthy host down](dead-copy-and-a-takeover.md) | fixed |
+|  | [A host that hears nothing but sends much is called overloaded, so work aborts as `overload` in place of `failure`](deaf-host-passes-for-overloaded.md) | fixed |
 |  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](deaf-with-old-rosters.md) | fixed |
+|  | [A server that writes faster than the disks delays its host's decisions](decision-waits-behind-a-servers-records.md) | fixed |
 | H21 | [A host that lacked over 8 MiB of changes to the map could never be told them](decrees-outgrow-a-frame.md) | fixed |
 |  | [A deep chain of nested calls over slow links never commits](deep-chains-outlast-the-vote.md) | fixed |
 |  | [Waiters for a lock take all of FastAPI's threads, and its holder gets none](def-endpoints-jam-on-one-key.md) | fixed |
@@ -275,6 +272,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a failover, the former host confirmed forces of records that the service never got](former-host-confirms-a-lost-force.md) | fixed |
 |  | [A handler on a host that has not heard of its service's failover can read old values](former-host-shows-a-handler-old-values.md) | fixed |
 |  | [A former primary that restarts takes the PostgreSQL service off its sound successor, and the service advises giving commits up.](former-primary-shuts-out-its-successor.md) | fixed |
+|  | [A newly named service that has never opened can stay closed if a standby is listed ahead of its first host](founder-and-standby-refuse-each-other.md) | fixed |
 |  | [The group of an added host never opens if its guardians heard the founder too early](founder-is-asked-only-once.md) | fixed |
 | S8 | [A request took 700 MiB to decode before anybody had judged it](frames-decoded-first.md) | fixed |
 | G6 | [A replaced host whose clock had stood still answered from before an acknowledged commit](frozen-clock.md) | fixed |
@@ -482,6 +480,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [In a rare race with no fault, a veto is reported as `failure`, and so retried](late-prepare-hides-a-veto.md) | fixed |
 |  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](late-replacement-in-a-reopened-group.md) | fixed |
 |  | [A tower layer inside `JoinLayer` that turns an error into a success commits half of a handler's work](layer-inside-join-hides-an-error.md) | fixed |
+|  | [If a birth host is cut from two of its five guardians while a third's disk hangs, its commits stay undecided, with their locks, until one of those faults ends](leader-that-cannot-force-keeps-the-lead.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](leaving-leader-was-counted.md) | fixed |
 | H12 | [A bulk transfer on a slow link made cycles late](letters-behind-bulk.md) | fixed |
 |  | [A limit of 0 was accepted, and stopped all work](limit-of-zero-stops-the-host.md) | fixed |
@@ -884,6 +883,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction](reverted-reader-hears-two-answers.md) | fixed |
 |  | [A reverted ward declared a commit lost that its own log held](reverted-ward-declares-a-loss.md) | fixed |
 |  | [A reverted ward could stay closed for good, although every host ran](reverted-ward-never-opens.md) | fixed |
+|  | [After a power loss, hosts can open over 5 s late, since they ask a dead host's guardians only once a dial has failed](roll-call-waits-for-a-failed-dial.md) | fixed |
+|  | [Another host's rollback can restart a store, and calls to it fail meanwhile](rollback-elsewhere-restarts-a-store.md) | fixed |
 |  | [An owner that is rolled back to before its first call is told that its new write has committed, and loses it](rolled-back-owner-is-told-of-anothers-commit.md) | fixed |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](rot-after-the-last-save.md) | fixed |
 |  | [Damage to the promises that three disks had just made stalled their group](rot-in-fresh-promises.md) | fixed |
@@ -956,6 +957,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If the first server of a connection string goes silent, the PostgreSQL adapter never reaches the promoted second one.](silent-primary-hides-its-successor.md) | fixed |
 |  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](simulated-work-was-free.md) | fixed |
 |  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | fixed |
+|  | [Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | fixed |
 |  | [A slow guardian of an added host refused the operator's word](slow-guardian-refused-the-word.md) | fixed |
 |  | [A veto was reported as a failure when cancelled calls took over 50 ms to return](slow-returns-hid-a-veto.md) | fixed |
 | H21 | [A cycle with a root on a host that was 800 ms slower than the rest was never broken](slow-roots-answered-in-vain.md) | fixed |

@@ -30,4 +30,4 @@ There the fleet now commits about three quarters of its load and refuses the res
 None yet.
 
 ## Tests
-`so_do_six_hosts_with_guardians_on_4000_packets_a_second` is expected to fail. It was one of four cases of `small_fleets_and_those_without_guardians_recover_from_a_full_network`, and has the same load, seed and limits.
+`six_hosts_with_guardians_recover_from_a_full_network_of_4000_packets_a_second` is expected to fail. It was one of four cases of `small_fleets_and_those_without_guardians_recover_from_a_full_network`, and has the same load and limits. Its one seed began to pass after an unrelated change, so it now plays that one and seven more.

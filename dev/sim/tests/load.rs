@@ -247,24 +247,25 @@ fn late_commits_of_six(rate: u32) -> usize {
 
 #[test]
 fn small_fleets_and_those_without_guardians_recover_from_a_full_network() {
-    recover_from_a_full_network(&[0, 1, 3]);
+    recover_from_a_full_network(&[0, 1, 3], 1);
 }
 
 // Known issue: journal/bugs/small-fleet-recovers-slowly-from-a-full-network.md
 #[test]
 #[should_panic(expected = "commits in the last 6 s")]
-fn so_do_six_hosts_with_guardians_on_4000_packets_a_second() {
-    recover_from_a_full_network(&[2]);
+fn six_hosts_with_guardians_recover_from_a_full_network_of_4000_packets_a_second() {
+    // Some seeds pass by luck.
+    (1..=8).for_each(|seed| recover_from_a_full_network(&[2], seed));
 }
 
-fn recover_from_a_full_network(chosen: &[usize]) {
+fn recover_from_a_full_network(chosen: &[usize], seed: u64) {
     let cases = [(3, 4000, 4), (4, 6000, 4), (6, 4000, 4), (6, 3000, 1)];
     for (hosts, packets, replicas) in chosen.iter().map(|&it| cases[it]) {
         let faults = vec![format!("cut@3s+4s:0-{}", hosts / 2 - 1).parse().unwrap()];
         let workload =
-            Workload { hottest_rate: 5.0, faults, ..Workload::new(hosts, 2, 100.0, 36.0, 1) };
+            Workload { hottest_rate: 5.0, faults, ..Workload::new(hosts, 2, 100.0, 36.0, seed) };
         let conditions = Conditions { replicas, ..wide(Some(packets)) };
-        let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+        let (stories, _) = play(&workload.trace().collect(), conditions, seed);
         let is_late_commit =
             |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
         let commits = stories.iter().filter(is_late_commit).count();
