@@ -1,5 +1,7 @@
 # Proved ids and rechecked locks, which were undone
 
+Ids have since been [fixed in another way](ids-and-outcomes.md).
+
 One change set out to fix two wrong answers. It is `b1bcc6cc`, with its repairs up to `3fa844b6`.
 
 | bug | the fix | how far it got |

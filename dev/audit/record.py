@@ -154,7 +154,7 @@ class Record:
                 self.by_txn[attempt["txn"]].append(attempt)
 
     def namesakes(self, attempt):
-        """All attempts with its id, itself included. Only a machine that was reverted may give an id out twice."""
+        """All attempts with its id, itself included. A machine that was reverted may use an id twice, although only one owner is shown it."""
         return self.by_txn.get(attempt.get("txn"), [attempt])
 
     def marked(self, mark):

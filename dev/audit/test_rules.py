@@ -492,22 +492,13 @@ class Rules(unittest.TestCase):
             story.trace[6]["steps"][1:] = steps
             self.assertEqual("cycles_are_broken" in story.broken_rules(), is_late, steps)
 
-    def test_a_repeated_id_is_a_known_issue_only_if_its_second_owner_is_shown_nothing(self):
-        for kind, shown, is_wrong in (("revert", False, False), ("revert", True, True), ("pause", False, True)):
-            story = Story()
-            story.history[8 if not shown else 4].update(txn="0.1.1", remembered="committed")
-            beside(story, kind, [0], at_s=0.015)
-            self.assertIn("outcomes_are_remembered", story.broken_rules())
-            self.assertEqual("outcomes_are_remembered" in new_findings(story), is_wrong)
-
-    def test_a_relays_id_is_given_out_again_only_during_a_revert(self):
-        for has_relays, at_s, is_wrong in ((True, 1, False), (True, 5, True), (False, 1, True)):
+    def test_no_revert_excuses_a_repeated_id(self):
+        for attempt, txn, has_relays in ((8, "0.1.1", False), (4, "0.1.1", False), (8, "0.1.2", True)):
             story = Story()
             story.history[0].update(has_relays=has_relays)
-            story.history[8].update(txn="0.1.2", remembered="committed")
-            beside(story, "revert", [0], at_s=at_s)
-            self.assertIn("outcomes_are_remembered", story.broken_rules())
-            self.assertEqual("outcomes_are_remembered" in new_findings(story), is_wrong)
+            story.history[attempt].update(txn=txn, remembered="committed")
+            beside(story, "revert", [0], at_s=1 if has_relays else 0.015)
+            self.assertIn("outcomes_are_remembered", new_findings(story))
 
     def test_a_handlers_mix_is_a_known_issue_only_on_or_below_a_reverted_machine(self):
         for reverted, at_s, is_wrong in ((0, 1, False), (1, 1, False), (2, 1, True), (1, 6, True)):

@@ -90,8 +90,6 @@ KNOWN_ISSUES = {
 KNOWN_BY_CHANCE = {
     # journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
     "no_handler_sees_a_mix": r"on or below a reverted machine, .*",
-    # journal/bugs/rollback-repeats-an-id.md
-    "outcomes_are_remembered": r".* was aborted, and is now committed, since a revert gave its id out again",
 }
 
 

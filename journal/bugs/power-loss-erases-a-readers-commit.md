@@ -1,6 +1,5 @@
 ---
-state: open
-kind: wrong answer
+state: fixed
 ---
 # If most of a group lose power within a second of a reader's commit, `outcome` says "aborted, or changed nothing"
 
@@ -12,9 +11,11 @@ The owner is told `committed`, and most of its group then lose power. `outcome` 
 ## The cause
 A reader's decision is only proved, from the memory of the replicas.
 
-## Why no fix exists while readers wait for no disk
-In one history the reader commits just before the power loss. In the other it is still working. Both leave the same disks, so no later answer can tell them apart.
-A force for each reader would end that. But a read-only vote exists to spare that force, and the manual promises it.
+## The fix
+No answer of "committed" can last without a force. In one history the reader commits just before the power loss, and in the other it is still working. Both leave the same disks.
+
+So the question has changed to one that has a lasting answer: did it take effect? The log names only the commits that do, and all of those are forced. A reader is `no_effect` from the start, as an abort is.
+[The design](../ids-and-outcomes.md) has the options.
 
 ## Tests
-`a_reader_is_still_called_committed_after_a_power_loss_at_once` is expected to fail.
+`no_loss_of_power_changes_what_is_said_of_a_reader`. The simulator fails any run in which two askers hear different definite answers. The planted bug is `reader-is-logged`.

@@ -12,6 +12,8 @@ The snapshot was taken during a transaction that only read. Its owner was told t
 No log recorded a reader's commit. Its root had only a checksum proved.
 
 ## The fix
+[A later one](power-loss-erases-a-readers-commit.md) has replaced this: a reader is now said to have had no effect.
+
 Every commit now logs its decision. A reader's is proved in place of that checksum, and reaches the disks with the next force, within a second. Once it is logged, only the log decides, as for a writer.
 So a reader's commit outlives a rollback or the death of its host.
 
@@ -21,4 +23,4 @@ It is forgotten only if most of the group lose their memory within that second. 
 A few bytes for each reader. A transaction that made no call now waits for a proof too.
 
 ## Tests
-`a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit` and `a_transaction_that_changed_nothing_is_still_called_committed_when_its_birth_host_has_died`.
+`no_rollback_changes_what_is_said_of_a_reader` and `a_transaction_that_changed_nothing_has_had_no_effect_whether_or_not_its_birth_host_dies`.

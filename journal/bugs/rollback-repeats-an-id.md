@@ -1,6 +1,5 @@
 ---
-state: open
-kind: wrong answer
+state: fixed
 ---
 # After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was
 
@@ -12,13 +11,9 @@ A machine is rolled back with its memory, under a hypervisor that shows no gener
 ## The cause
 An id is given out before any other machine has heard of it. The rolled-back machine holds the same bits as one that was only paused, so it gives the same id.
 
-## What was tried
-- A proof before each begin is sound. It [was built and undone](../proved-ids-and-rechecks.md). It adds a round trip and a log entry to every transaction, and no transaction could begin while guardians are slow.
-  We then built it alone. A local commit took 12 packets on four replicas and 18 on six, half as many again. `commits_do_not_wait_for_guardians_that_stall…` still failed, so it was not kept.
-- Random bits in each id are sound if the machine's randomness does not go back too. But a log keeps a day's outcomes at one bit each, and would need 64 bits or more, in a new format. Tokens, events and users' databases hold ids too.
-- Leasing ids for a time fails, since the clock goes back with the machine.
-
-No other way exists. An id that is given without a wait depends only on the machine's own bits, which are the same in both histories. And another host gets the same question from both owners.
+## The fix
+An owner learns its id only once a later entry of its root is proved, which only one history can achieve. Every reply waits for such a proof anyway, so ordinary work pays nothing.
+[The design](../ids-and-outcomes.md) has each way in which an id reaches a user, and what was tried before.
 
 ## Tests
-`a_machine_that_is_rolled_back_gives_out_no_id_again` is expected to fail, with six replicas.
+`a_machine_that_is_rolled_back_gives_out_no_id_again` and the other stories of `identity.rs`, and the SDKs' tests of that name. The simulator fails any run in which two owners come to know one id. The planted bug is `id-unproved`.

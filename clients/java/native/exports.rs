@@ -172,7 +172,16 @@ export! {
     }
 
     fn id(env, owner: jlong) -> jstring {
-        Ok(env.new_string(OWNERS.get(owner)?.caller.id().to_string())?.into_raw())
+        Ok(env.new_string(OWNERS.get(owner)?.caller.unproved_id().to_string())?.into_raw())
+    }
+
+    fn prove(env, owner: jlong, may_wait: jboolean) -> jstring {
+        let caller = &OWNERS.get(owner)?.caller;
+        // If no proof comes, the transaction cannot commit, and its id is a stand-in.
+        if may_wait != 0 && let Err(amalgam::Error::Aborted(abort)) = wait(caller.proved_id()) {
+            caller.doom(abort);
+        }
+        Ok(env.new_string(caller.id().to_string())?.into_raw())
     }
 
     fn age(_env, owner: jlong) -> jlong {

@@ -60,7 +60,7 @@ impl Owner {
         resources.push(resource.clone());
         active.joins.push(tokio::spawn(async move {
             let joined = txn.call(resource.host.id(), &resource.name, "").await;
-            joined.map(drop).inspect_err(|_| resource.interrupt(txn.id()))
+            joined.map(drop).inspect_err(|_| resource.interrupt(txn.unproved_id()))
         }));
         Ok(global_id)
     }
@@ -123,7 +123,7 @@ impl Owner {
     pub fn release(&self, is_finished: bool) {
         self.abort();
         for resource in self.resources.lock().drain(..) {
-            resource.remove_part(self.caller.id(), is_finished);
+            resource.remove_part(self.caller.unproved_id(), is_finished);
         }
     }
 }

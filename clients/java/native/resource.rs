@@ -99,7 +99,7 @@ impl Resource {
 
     /// Returns the global part of the Xid for its branches.
     pub fn add_part(&self, part: Part) -> Result<String> {
-        let (txn, votes) = (part.txn.id(), self.votes()?);
+        let (txn, votes) = (part.txn.unproved_id(), self.votes()?);
         self.parts.lock().insert(txn, Arc::new(part));
         Ok(votes.global_id(txn))
     }
@@ -173,20 +173,22 @@ impl Server for Session {
 
     /// An owner makes one empty call, so that its transaction joins.
     async fn handle(&self, txn: Caller, _: Bytes) -> Result<Bytes> {
-        let part = self.resource.part(txn.id());
+        let part = self.resource.part(txn.unproved_id());
         part.map(|_| Bytes::new()).ok_or_else(|| Error::veto("an XA resource takes no calls"))
     }
 
     async fn vote(&self, txn: Caller) -> Vote {
         let asked = async {
             let given_up = || failure("its owner has given up");
-            let part = self.resource.part(txn.id()).ok_or_else(given_up)?;
+            let part = self.resource.part(txn.unproved_id()).ok_or_else(given_up)?;
             let (vote, voted) = oneshot::channel();
             _ = part.prepares.send(Prepare { index: part.index, vote });
             let Prepared::Branches { receipts } = voted.await.map_err(|_| given_up())?? else {
                 return Ok(Vote::ReadOnly);
             };
-            self.votes.cast(txn.id(), receipts).map_err(|error| failure(error.to_string()))?;
+            self.votes
+                .cast(txn.unproved_id(), receipts)
+                .map_err(|error| failure(error.to_string()))?;
             Ok(Vote::Recoverable)
         };
         asked.await.unwrap_or_else(|abort| {
@@ -214,6 +216,9 @@ impl Server for Session {
 /// The daemon aborts all that a lost server had not voted for, and sends no End.
 impl Drop for Session {
     fn drop(&mut self) {
-        self.resource.parts().iter().for_each(|part| self.resource.interrupt(part.txn.id()));
+        self.resource
+            .parts()
+            .iter()
+            .for_each(|part| self.resource.interrupt(part.txn.unproved_id()));
     }
 }

@@ -138,7 +138,7 @@ impl Shell {
             ["begin"] => {
                 self.ensure_none_open()?;
                 let begun = self.host.begin().await;
-                format!("begun {}", self.own(begun)?)
+                format!("begun {}", self.own(begun).await?)
             }
             ["call", first, ref rest @ ..] => {
                 let reply = match (first.starts_with(char::is_alphabetic), rest) {
@@ -158,17 +158,15 @@ impl Shell {
             ["checkpoint"] => {
                 self.ensure_none_lost()?;
                 let heir = self.take_open()?.checkpoint().await;
-                format!("committed, and going on as {}", self.own(heir)?)
+                format!("committed, and going on as {}", self.own(heir).await?)
             }
             ["hand-over"] => self.take_open()?.hand_over().await?,
             ["take-over", token] => {
                 self.ensure_none_open()?;
                 let taken = self.host.take_over(token).await;
-                format!("took over {}", self.own(taken)?)
+                format!("took over {}", self.own(taken).await?)
             }
-            ["outcome", txn] => {
-                crate::inspect::outcome::word(self.host.outcome(txn.parse()?).await?).into()
-            }
+            ["outcome", txn] => self.host.outcome(txn.parse()?).await?.word().into(),
             ["services"] => self.host.status().await?.servers.join(" "),
             ["help"] => HELP.into(),
             _ => bail!(NotACommand),
@@ -201,7 +199,11 @@ impl Shell {
         Ok(result?)
     }
 
-    fn own(&mut self, txn: amalgam::Result<Transaction>) -> Result<amalgam::TxnId> {
+    async fn own(&mut self, txn: amalgam::Result<Transaction>) -> Result<amalgam::TxnId> {
+        let txn = match txn {
+            Ok(txn) => txn.proved_id().await.map(|_| txn),
+            failed => failed,
+        };
         self.lost = txn.as_ref().err().cloned();
         Ok(self.open.insert(txn?).id())
     }

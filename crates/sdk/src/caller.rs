@@ -23,7 +23,10 @@ use crate::{
     block::Block,
     flows::Handle,
     link::{Link, lock, unexpected},
-    owner::Deadline,
+    owner::{
+        Deadline,
+        identity::{self, Identity},
+    },
     store::escape,
     token::ReceivedDigest,
 };
@@ -79,6 +82,7 @@ struct Progress {
     unheard_rejections: usize,
     /// For the requests that were given up, while their recalls are put off.
     abandoned: Option<Vec<Recall>>,
+    identity: Identity,
     /// Of the response that a token's bearer sends.
     digest: Option<Bytes>,
     /// For calls that go one by one.
@@ -108,6 +112,7 @@ impl Outstanding {
 
     pub fn note_answer(self, answer: &Notice) {
         // Before the permit is given back, since a commit or a reply may be waiting for that.
+        lock(&self.progress).identity.note_answer(answer);
         if let Some(Err(abort)) = self.received.as_ref().map(|it| it.compare(answer)) {
             lock(&self.progress).doom.get_or_insert(abort);
         }
@@ -203,9 +208,33 @@ impl Caller {
         })
     }
 
-    /// The transaction.
+    /// The transaction. An owner has its id once a call has returned, or [`Self::proved_id`] has. Before that a
+    /// machine that was rolled back could give out the id of another. So an owner that asks sooner gets
+    /// a stand-in that has had no effect, and its transaction is vetoed.
     pub fn id(&self) -> TxnId {
+        if self.deadline.is_none() || self.identity(|it| it.is_proved) {
+            return self.txn;
+        }
+        self.doom(self.identity(|it| it.abort.clone()).unwrap_or_else(identity::asked_too_soon));
+        identity::stand_in(self.txn)
+    }
+
+    /// Like [`Self::id`], at any time. Before an owner's first reply it takes a [`Self::confirm`].
+    pub async fn proved_id(&self) -> Result<TxnId> {
+        if self.deadline.is_some() && !self.identity(|it| it.is_proved) {
+            self.confirm().await?;
+        }
+        Ok(self.txn)
+    }
+
+    /// Like [`Self::id`], at any time and at no cost, as a key in memory or for a log line. Never ask for the
+    /// outcome of this one: after a rollback of the machine, that may be another transaction's.
+    pub fn unproved_id(&self) -> TxnId {
         self.txn
+    }
+
+    pub(crate) fn identity<T>(&self, with: impl FnOnce(&mut Identity) -> T) -> T {
+        with(&mut lock(&self.progress).identity)
     }
 
     /// For a handler: the number of its call, which no other call of the transaction has on this host.
@@ -328,6 +357,9 @@ impl Caller {
             let tasks = outstanding.tasks();
             let asked = self.link.ask_holding(Some(outstanding), |tag| request(tag, tasks));
             let result = asked.await.map_err(Error::before_commit).and_then(Self::result_of);
+            if matches!(result, Err(Error::Rejected(_))) {
+                self.identity(|it| it.is_proved = true);
+            }
             if may_change && matches!(result, Err(Error::Rejected(_) | Error::Refused(_))) {
                 let mut progress = lock(&self.progress);
                 if !progress.is_settling {

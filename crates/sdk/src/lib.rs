@@ -44,7 +44,7 @@ pub use self::{
     block::joined,
     caller::Caller,
     error::{Error, Result},
-    owner::{DAEMON_WAIT_MAX, Host, Once, RETRIES_QUEUED_MAX, Transaction},
+    owner::{DAEMON_WAIT_MAX, Effect, Host, Once, RETRIES_QUEUED_MAX, Transaction},
     server::Door,
     token::{DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER},
 };

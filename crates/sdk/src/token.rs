@@ -99,7 +99,7 @@ impl Caller {
                 secret = [&NO_DIGEST, &secret[NO_DIGEST.len()..]].concat().into();
             }
             let received = permit.received.insert(ReceivedDigest::default()).clone();
-            let (txn, within, tasks) = (self.id(), self.within, permit.tasks());
+            let (txn, within, tasks) = (self.unproved_id(), self.within, permit.tasks());
             let (returned_tag, returned) = self.link.expect(Some(permit));
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
             let issued =
@@ -146,7 +146,7 @@ impl Caller {
     /// themselves. A server that keeps its own data can check it before each read.
     pub fn ensure_not_sending(&self) -> Result<()> {
         match SENDING.try_get() {
-            Ok(txn) if txn == self.id() => Err(Error::Refused(
+            Ok(txn) if txn == self.unproved_id() => Err(Error::Refused(
                 "a request must be complete before it gets its token: \
                  call and read before `carry`, not inside its `send`"
                     .into(),

@@ -56,6 +56,9 @@ pub const PEER_VERSION_MIN: u32 = 11;
 /// The age that a retry passes if none of its earlier tries got as far as having one.
 pub const NEVER_BEGUN: u64 = 0;
 
+/// The sequence number of the id that stands in for one that was never proved. It has had no effect.
+pub const NEVER_ISSUED: u64 = u64::MAX;
+
 /// In [`local::Invoke::tasks`]: one of several parallel tasks that may have no numbers.
 pub const UNNAMED_TASK: u64 = 0;
 

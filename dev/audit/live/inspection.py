@@ -66,7 +66,7 @@ async def of_outcomes(cluster, birth, other):
             raise InterruptedError
     await host.close()
     async with struck(cluster, "kill", [birth], 6):
-        for tx, wanted in ((done, "committed"), (undone, "aborted_or_read_only")):
+        for tx, wanted in ((done, "took_effect"), (undone, "no_effect")):
             code, shown, _ = await ask(cluster, other, "outcome", tx.id)
             cluster.expect("an outcome, with its birth host dead", [0, wanted], [code, shown["outcome"]])
         await look_round(cluster, [birth])

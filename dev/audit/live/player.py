@@ -22,6 +22,7 @@ class Player:
         self.cluster, self.now, self.due = cluster, cluster.now, trace[1:]
         self.plans, self.history, self.running, self.links = [], [], [], {}
         self.room, self.extra_ids = asyncio.Semaphore(AT_ONCE_MAX), itertools.count(10**7)
+        self.owners = {}
 
     def link(self, socket):
         if socket not in self.links:
@@ -69,6 +70,16 @@ class Player:
             for attempt in await owner(self, plan, socket):
                 self.note_old_copy(attempt, socket)
 
+    def note_id(self, attempt, tx):
+        """Cycles name the id that the daemons use. To read `tx.id` so early would add a proof to the work."""
+        attempt["txn"] = str(getattr(tx, "_txn", None) or tx.id)
+        self.owners[id(attempt)] = tx
+
+    def shown_id(self, attempt):
+        """The id that its owner has, now that it has ended or asked to commit. Without a proof that is a stand-in."""
+        tx = self.owners.get(id(attempt))
+        return str(tx.id) if str(getattr(tx, "_txn", None)) == attempt["txn"] else attempt["txn"]
+
     def note_old_copy(self, attempt, socket):
         if (current := self.cluster.machines.get(attempt["from"])) and current.socket != socket:
             attempt["on_old_copy"] = True
@@ -93,7 +104,7 @@ class Player:
             try:
                 async with contextlib.AsyncExitStack() as block:
                     tx = await block.enter_async_context(host.transaction())
-                    attempt["txn"] = str(tx.id)
+                    self.note_id(attempt, tx)
                     for step in plan["steps"]:
                         if step["op"] == "checkpoint":
                             attempt["commit_us"], before = self.now(), tx.checkpoints
@@ -106,13 +117,14 @@ class Player:
                                     attempt.update(outcome="committed", end_us=self.now())
                                     heir = {"heir_of": name(attempt), "begin_us": attempt["commit_us"]}
                                     attempt = self.begin(plan, attempt["try"] + 1, **heir)
-                            attempt["txn"] = str(tx.id)
+                            self.note_id(attempt, tx)
                         elif step["op"] == "hand_over":
                             token = await tx.hand_over()
                             await block.aclose()
                             await host.close()
                             host = own_link()
                             tx = await block.enter_async_context(host.take_over(token))
+                            self.note_id(attempt, tx)
                         else:
                             await Recording(self.cluster, tx, attempt).step(step)
                     if plan.get("end") == "abandon":
@@ -140,7 +152,7 @@ class Player:
         while (asked := self.now()) < give_up:
             host = random.choice([each for each in self.cluster.machines if each != attempt["from"]])
             try:
-                answer = self.link(self.cluster.socket(host)).resolve(amalgam.TxnId.parse(attempt["txn"]))
+                answer = self.link(self.cluster.socket(host)).resolve(amalgam.TxnId.parse(self.shown_id(attempt)))
                 return "committed" if await asyncio.wait_for(answer, 2 * PATIENCE_S) else "aborted"
             except amalgam.OutcomeUnknown:
                 if takes_unknown and self.now() - asked < PATIENCE_S * SECOND / 2:  # The SDK also says that when it gives up.

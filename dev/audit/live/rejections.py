@@ -24,7 +24,8 @@ async def in_python(player, plan, socket):
 
     async def work(tx):
         asked = tries[-1]["end_us"] if tries else called  # The wait to begin counts against its time, and `work` cannot see that.
-        tries.append(attempt := player.begin(plan, len(tries), txn=str(tx.id), asked_us=asked, **FAILED))
+        tries.append(attempt := player.begin(plan, len(tries), asked_us=asked, **FAILED))
+        player.note_id(attempt, tx)
         try:
             await Recording(player.cluster, tx, attempt).run(plan["steps"])
         except amalgam.Aborted as abort:

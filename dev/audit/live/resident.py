@@ -53,7 +53,7 @@ async def run(host: amalgam.AsyncHost, world: SimpleNamespace, plan: dict[str, A
     try:
         async with host.transaction() as tx:
             # The clock is not reverted, so one name is never given to two transactions.
-            tell(id=now() * 100 + world.host, txn=str(tx.id), outcome="aborted", reason="failure")
+            tell(id=now() * 100 + world.host, txn=str(tx._txn), outcome="aborted", reason="failure")
             owner = Owner(world, tx, attempt)
             owner.tell = tell
             await owner.run(plan["steps"])

@@ -73,7 +73,7 @@ def replaced(run: Line) -> set[tuple[Any, str]]:
 
 
 def settle(runs: list[Line], is_seen: bool, taken: set[tuple[Any, str]], now: int) -> list[Line]:
-    """Nobody asks for an outcome that no run heard, since a revert gives ids out again.
+    """Nobody asks for an outcome that no run heard, since the runs share one id.
 
     It counts as committed if anybody saw its writes, and the rules then want to find them all.
     """

@@ -5,14 +5,6 @@ from record import Record, cell, committed, ends, name, places
 from .evidence import evidence
 
 
-def may_have_a_commits_id(record, attempt):
-    """Relays and orders are not in the history, so an id that no other attempt has may have been theirs before a revert."""
-    if record.header.get("has_relays") and record.namesakes(attempt) == [attempt]:
-        faults = record.faults_on({attempt["from"]}, attempt["begin_us"], attempt["end_us"])
-        return any(fault["fault"] == "revert" for fault in faults)
-    return any(map(committed, record.namesakes(attempt)))
-
-
 def may_be_lost(record: Record, attempt: dict) -> bool:
     """Whether the last resort was taken for its birth host's log after it began. That log cannot tell an abort from a lost commit."""
     taken = (line for line in record.commands if line["code"] == 0 and attempt["begin_us"] < line["at_us"])
@@ -23,19 +15,15 @@ def outcomes_are_remembered(record):
     """At the end another host is asked about every attempt. One that changed nothing may be called aborted.
 
     What may be called aborted may be called unknown after the last resort. A commit that wrote stays committed even then.
-    One that was shown nothing and never asked to commit may have the id of a commit that its reverted machine has forgotten.
-    That is a wrong answer too, and is reported in words of its own.
     """
     for attempt in record.attempts:
-        was_idle = "commit_us" not in attempt and not any("saw" in op for op in attempt["ops"])
         if "remembered" in attempt:
             wrote = any(op["op"] == "add" for op in attempt["ops"])
             allowed = ["aborted"] if not committed(attempt) else ["committed"] if wrote else ["committed", "aborted"]
             if attempt["remembered"] == "unknown" and "aborted" in allowed and may_be_lost(record, attempt):
                 continue
             if attempt["remembered"] not in allowed:
-                why = ", since a revert gave its id out again" if was_idle and may_have_a_commits_id(record, attempt) else ""
-                yield f"{name(attempt)} ({attempt['txn']}) was {allowed[0]}, and is now {attempt['remembered']}{why}"
+                yield f"{name(attempt)} ({attempt['txn']}) was {allowed[0]}, and is now {attempt['remembered']}"
 
 
 def closed_hosts_stay_closed(record):

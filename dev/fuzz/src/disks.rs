@@ -166,7 +166,7 @@ fn ledger_images() {
                     Ended { txn, committed: false }.into()
                 },
                 Tail { server: "disk".into(), lsn: 3, kept_bytes: 0 }.into(),
-                Decided { txn, parts }.into(),
+                Decided { txn, parts, receipt: Some(txn.sequence.wrapping_add(1)) }.into(),
                 Released {
                     host,
                     position,
@@ -242,7 +242,7 @@ fn start_on(records: Vec<Record>) -> Option<Fatal> {
 
     let mut host = Host::recover(config, &mut disk, Time(0), 0).unwrap();
     let mut requests = [
-        Request::from(Hello { version: VERSION }),
+        Request::from(Hello { version: VERSION, hides_ids: Some(true) }),
         Attach { name: "disk".into(), ..Attach::default() }.into(),
         Write::default().into(),
     ]

@@ -93,7 +93,7 @@ public final class Amalgam implements AutoCloseable {
   }
 
   /**
-   * Waits up to 30 s for a transaction's outcome. False means that it aborted or changed nothing.
+   * Waits up to 30 s for a transaction's outcome. False means that it had no effect.
    *
    * @throws OutcomeUnknownException if it is still unknown
    */

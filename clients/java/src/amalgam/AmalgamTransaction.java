@@ -42,6 +42,7 @@ public final class AmalgamTransaction implements Transaction {
   private final AmalgamTransactionManager manager;
   private final long owner;
   private final String id;
+  private final Object naming = new Object();
   private final long deadline;
   /** In the order in which Rust numbers them. */
   private final List<Resource> resources = new CopyOnWriteArrayList<>();
@@ -67,6 +68,7 @@ public final class AmalgamTransaction implements Transaction {
   private volatile boolean isReleased;
   private volatile Future<?> timer;
   private boolean isCommitting;
+  private String provedId;
 
   AmalgamTransaction(AmalgamTransactionManager manager, long owner, long deadline) {
     this.manager = manager;
@@ -78,9 +80,25 @@ public final class AmalgamTransaction implements Transaction {
   }
 
   /**
-   * Its name in the whole cluster, such as {@code 3.1.207}.
+   * Its name in the whole cluster, such as {@code 3.1.207}. Before its first call has returned, this
+   * waits for a round trip, since a machine that was rolled back gives ids out again. If that
+   * fails, the transaction cannot commit, and this is an id that has had no effect.
    */
   public String id() {
+    return provedId(true);
+  }
+
+  private String provedId(boolean mayWait) {
+    synchronized (naming) {
+      if (provedId == null) {
+        provedId = Native.prove(owner, mayWait);
+      }
+      return provedId;
+    }
+  }
+
+  /** Its name within this process, which takes no wait. */
+  String key() {
     return id;
   }
 
@@ -602,6 +620,7 @@ public final class AmalgamTransaction implements Transaction {
     isReleased = true;
     pooled.forEach(PooledBranch::abandon);
     resources.forEach(resource -> resource.transactions.remove(id));
+    provedId(false);
     Native.release(owner, isFinished);
   }
 

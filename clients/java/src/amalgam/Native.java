@@ -64,6 +64,8 @@ final class Native {
 
   static native String id(long owner);
 
+  static native String prove(long owner, boolean mayWait);
+
   static native long age(long owner);
 
   /** With a negative host, the daemon finds the service by its name. */

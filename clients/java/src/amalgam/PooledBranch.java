@@ -18,7 +18,7 @@ final class PooledBranch extends Branch {
   PooledBranch(Pool pool, AmalgamTransaction transaction, BranchId id) {
     super(pool.resource, id);
     lease = new BranchLease(pool, transaction, id);
-    pool.leases.put(transaction.id(), lease);
+    pool.leases.put(transaction.key(), lease);
   }
 
   @Override

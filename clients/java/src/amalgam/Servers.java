@@ -109,7 +109,7 @@ final class Servers {
 
   private Object commitNothing() throws Exception {
     pool.manager.begin();
-    txn = pool.manager.current().id();
+    txn = pool.manager.current().key();
     try {
       Connection connection = pool.getConnection();
       // So that it waits for no turn.

@@ -75,7 +75,7 @@ final class Suspension {
       }
       if (inner != null && inner != outer && (isNested || inner.hasWaitedFor(HANDOVER_MILLIS))) {
         thread.reported.add(this);
-        stuck = Native.report(host, owner, inner.id(), !isNested) ? inner : null;
+        stuck = Native.report(host, owner, inner.key(), !isNested) ? inner : null;
       } else if (thread.reported.remove(this)) {
         Native.withdraw(owner);
       }

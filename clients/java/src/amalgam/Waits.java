@@ -71,9 +71,9 @@ final class Waits {
     for (Label blocker : branchesBehind(edge)) {
       AmalgamTransaction holder = pool.manager.find(blocker.txn());
       Activity suspender = holder == null ? null : holder.suspender();
-      if (blocker.txn().equals(waiter.id()) && edge.isGuess()) {
-        pool.resource.giveWay(waiter.id());
-      } else if (blocker.txn().equals(waiter.id())) {
+      if (blocker.txn().equals(waiter.key()) && edge.isGuess()) {
+        pool.resource.giveWay(waiter.key());
+      } else if (blocker.txn().equals(waiter.key())) {
         waiter.abortWaitForItself(edge.lock());
       } else if (suspender != null
           && suspender.transaction() == waiter
@@ -84,7 +84,7 @@ final class Waits {
         String why = "it waits for %s, which %s holds. Its own thread has suspended that one";
         waiter.abort(Reason.CONFLICT, why.formatted(edge.lock(), holder));
       } else {
-        waits.addAll(List.of(waiter.id(), call.name(), edge.lock(), blocker.txn()));
+        waits.addAll(List.of(waiter.key(), call.name(), edge.lock(), blocker.txn()));
       }
     }
   }

@@ -86,8 +86,7 @@ class AsyncCaller:
         within: int | None = None,
         deadline: float | None = None,
     ) -> None:
-        #: The transaction.
-        self.id = txn
+        self._txn = txn
         #: When its first try began, in microseconds. The youngest in a deadlock is the victim.
         self.age = age
         #: The host that this process is on.
@@ -109,6 +108,11 @@ class AsyncCaller:
         self._last_task: tuple[int, ...] = ()
         #: The thread, job or greenlet of an owner that blocks.
         self._blocking_owner: object = None
+
+    @property
+    def id(self) -> TxnId:
+        """The transaction."""
+        return self._txn
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a transaction cannot be copied to another process: use `hand_over`")
@@ -140,7 +144,7 @@ class AsyncCaller:
         if len(service.encode()) > _NAME_BYTES_MAX:
             raise Refused(f"a server's name has at most {_NAME_BYTES_MAX} bytes")
         call = local.Call(
-            txn=id_to_wire(self.id),
+            txn=id_to_wire(self._txn),
             host=host,
             service=service,
             payload=within_limit(request),
@@ -180,7 +184,7 @@ class AsyncCaller:
         it acts on what was read in a way that no abort undoes.
         """
         self._ensure_open()
-        returned = self._link.ask(local.Confirm(txn=id_to_wire(self.id), within=self._within))
+        returned = self._link.ask(local.Confirm(txn=id_to_wire(self._txn), within=self._within))
         # It is outstanding like a call, but reaches no server, and so changes nothing.
         self._outstanding.add(returned)
         returned.add_done_callback(self._outstanding.discard)
@@ -256,7 +260,7 @@ class AsyncCaller:
         """The daemon tells of a veto only when asked. It must not pass for a timeout."""
         if self._deadline is None or self._link.loop.time() < self._deadline:
             return
-        asked = self._link.ask(local.Confirm(txn=id_to_wire(self.id)))
+        asked = self._link.ask(local.Confirm(txn=id_to_wire(self._txn)))
         await asyncio.wait([asked], timeout=_REASON_WAIT_S)
         notice = asked.result() if asked.done() else None
         if isinstance(notice, local.Returned) and notice.result.HasField("aborted"):
@@ -277,7 +281,7 @@ class AsyncCaller:
         self._ensure_open()
         await self._await_turn()
         self._recall_abandoned()
-        txn, secret = id_to_wire(self.id), new_secret(compares_digest)
+        txn, secret = id_to_wire(self._txn), new_secret(compares_digest)
         tag, returned = self._link.expect()
         token = Token(self._link, local.Recall(txn=txn, secret=secret), self._track(returned))
         returned.add_done_callback(lambda _: self._judge(token))
@@ -374,7 +378,7 @@ class AsyncCaller:
     def _ensure_open(self) -> None:
         self._ensure_at_home()
         if self._is_over:
-            raise Refused(f"the time for work in {self.id} is over")
+            raise Refused(f"the time for work in {self._txn} is over")
         if self._abort:
             raise self._abort
         self._operations.watch(asyncio.current_task())

@@ -10,7 +10,9 @@ import itertools
 import logging
 import os
 import random
+import select
 import socket
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -121,6 +123,8 @@ class Link(asyncio.Protocol):
         self.server_name = ""
         #: Whether its server has kept committed changes in memory only, or was about to.
         self.has_voted_volatile = False
+        #: Whether an owner has had to block its event loop for an id. Later ones wait as they begin.
+        self.needs_ids_early = False
         #: Clear while too much waits to be written.
         self.has_room = asyncio.Event()
         self.has_room.set()
@@ -140,7 +144,7 @@ class Link(asyncio.Protocol):
         except OSError as error:
             raise Disconnected(f"{path}: {error}") from None
         try:
-            link.send(local.Hello(version=VERSION))
+            link.send(local.Hello(version=VERSION, hides_ids=True))
             link.welcome = await answer(welcomed)
         except BaseException:
             link.close()
@@ -178,6 +182,23 @@ class Link(asyncio.Protocol):
         except Refused as refusal:
             self._questions.pop(request.tag).set_result(refusal)
         return asked
+
+    def block_for(self, asked: asyncio.Future[Any], deadline: float) -> None:
+        """Waits for an answer without the event loop, unless the question cannot be sent now."""
+        self._flush()
+        readable = select.poll()
+        if not asked.done() and not self._transport.get_write_buffer_size():
+            readable.register(self._socket, select.POLLIN)
+            until = time.monotonic() + deadline - self.loop.time()
+            while not asked.done() and readable.poll(max(until - time.monotonic(), 0) * 1000):
+                try:
+                    data = self._socket.recv(1 << 16)
+                except OSError:
+                    data = b""
+                if not data:
+                    self.close()
+                    return
+                self.on_data(data)
 
     def expect(self) -> tuple[int, asyncio.Future[Any]]:
         """A new tag, and the future of its answer."""

@@ -21,6 +21,7 @@ from ._errors import (
     is_transient,
 )
 from ._id import TxnId, id_to_wire
+from ._identity import Receipts
 from ._lineage import OneByOne
 from ._link import Link, Path, answer, pauses, socket_path
 from ._once import Once, OnceOptions
@@ -110,6 +111,7 @@ class AsyncHost:
         self.socket = socket_path(socket)
         self.timeout = timeout
         self.patience = patience
+        self._receipts = Receipts()
         self._label: str | None = None
         self._traceparent: str | None = None
 
@@ -200,8 +202,10 @@ class AsyncHost:
     async def resolve(self, txn: TxnId | str) -> bool:
         """Waits for the outcome of a transaction of any host, through restarts of the daemon.
 
-        True if it committed, false if it aborted or changed nothing. Raises `OutcomeUnknown` if
-        patience runs out, the outcome is forgotten, or a restore may have lost the commit.
+        True if it took effect, false if it had none, since it aborted or only read. Raises
+        `OutcomeUnknown` if patience runs out, the outcome is forgotten, or a restore may have lost
+        the commit. So it does for the transaction's own owner, if its machine was rolled back and
+        other calls than its own have committed under the id.
         """
         running_loop()
         txn = TxnId.parse(txn) if isinstance(txn, str) else txn
@@ -211,7 +215,7 @@ class AsyncHost:
             async with asyncio.timeout(self.patience):
                 for pause in pauses():
                     with suppress(Disconnected):
-                        match await self._outcome(txn):
+                        match await self._own_outcome(txn):
                             case txn_pb2.OUTCOME_COMMITTED:
                                 return True
                             case txn_pb2.OUTCOME_ABORTED:
@@ -231,6 +235,15 @@ class AsyncHost:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _own_outcome(self, txn: TxnId) -> txn_pb2.Outcome:
+        """If this is the owner, the commit must also be that of its own calls."""
+        outcome, receipt = await self._outcome(txn), self._receipts.of(txn)
+        if outcome != txn_pb2.OUTCOME_COMMITTED or receipt is None:
+            return outcome
+        outcome = await self._outcome(receipt)
+        # After a rollback some of the calls have taken effect, so they must not be retried either.
+        return txn_pb2.OUTCOME_FORGOTTEN if outcome == txn_pb2.OUTCOME_ABORTED else outcome
 
     async def _outcome(self, txn: TxnId) -> txn_pb2.Outcome:
         link = await self._link()
@@ -284,6 +297,8 @@ class AsyncHost:
     async def _block(self, request: Opening) -> AsyncIterator[AsyncTransaction]:
         tx = await self._open(request)
         try:
+            if tx._link.needs_ids_early:
+                await tx._prove_id()
             yield tx
             await tx._finish()
         finally:
@@ -298,4 +313,7 @@ class AsyncHost:
             raise abort_from_wire(begun.abort)
         if begun.HasField("timeout_ms"):
             deadline = deadline_after(begun.timeout_ms / 1000)
-        return AsyncTransaction(self, link, begun, deadline)
+        tx = AsyncTransaction(self, link, begun, deadline)
+        # No token of a hand-over is given before the id is proved.
+        tx._identity.is_proved = isinstance(request, local.TakeOver)
+        return tx

@@ -5,6 +5,7 @@ import secrets
 from typing import TYPE_CHECKING, Any
 
 from . import _strands
+from ._bridge import Bridge
 from ._caller import AsyncCaller
 from ._errors import (
     Disconnected,
@@ -19,9 +20,10 @@ from ._errors import (
     abort_from_wire,
     is_transient,
 )
-from ._id import id_from_wire, id_to_wire
+from ._id import TxnId, id_from_wire, id_to_wire
+from ._identity import Identity
 from ._link import Link, answer
-from ._runtime import running_loop
+from ._runtime import running_loop, this_process
 from ._token import Token
 from ._unawaited import must_start
 from ._wire import local_pb2 as local
@@ -32,7 +34,7 @@ if TYPE_CHECKING:
 
 #: The daemon knows more, so it has this much longer than the deadline to give the answer.
 _GRACE_S = 1.0
-#: The sequence number of an heir that was lost before it did anything.
+#: The sequence number of an id that was never proved, or of an heir that was lost at once.
 NEVER_ISSUED = 2**64 - 1
 
 
@@ -57,6 +59,54 @@ class AsyncTransaction(AsyncCaller):
         self._unrecalled: list[Token] = []
         #: It has an idempotency key, whose result must commit with all of the work.
         self._is_indivisible = False
+        self._identity = Identity(receipt=begun.receipt)
+
+    @property
+    def id(self) -> TxnId:
+        """The transaction. Read it after the first call, or this blocks for a round trip.
+
+        A machine that was rolled back gives ids out again, so the id waits for a proof, as every
+        reply does. If none comes, the transaction aborts, and this is an id that has had no effect.
+        """
+        if self._lacks_proof() and self._link.process is this_process():
+            if asyncio._get_running_loop() is self._link.loop:
+                self._link.needs_ids_early = True
+                self._link.block_for(asked := self._ask_for_proof(), self._deadline)
+                self._take_proof(asked)
+            else:
+                Bridge(self._link.loop, self._link.process).wait(self._prove_id())
+        return self._txn if self._identity.is_proved else self._txn._replace(sequence=NEVER_ISSUED)
+
+    def _lacks_proof(self) -> bool:
+        """Whether its id is not proved, and still can be."""
+        return not (self._identity.is_proved or self._identity.abort or self._abort or self._ending)
+
+    async def _prove_id(self) -> None:
+        if self._lacks_proof():
+            asked = self._ask_for_proof()
+            await asyncio.wait([asked], timeout=self._deadline - self._link.loop.time())
+            self._take_proof(asked)
+
+    def _ask_for_proof(self) -> asyncio.Future[Any]:
+        asked = self._link.ask(local.Confirm(txn=id_to_wire(self._txn)))
+        self._outstanding.add(asked)
+        asked.add_done_callback(self._outstanding.discard)
+        return asked
+
+    def _take_proof(self, asked: asyncio.Future[Any]) -> None:
+        self._identity.note(asked.result() if asked.done() else None)
+        if not self._identity.is_proved:
+            self._doom(self._identity.abort or Failure("its host could not prove its id"))
+
+    def _note_return(self, returned: asyncio.Future[Any]) -> None:
+        self._identity.note(returned.result())
+        super()._note_return(returned)
+
+    async def _result(self, returned: asyncio.Future[Any]) -> bytes:
+        try:
+            return await super()._result(returned)
+        finally:
+            self._identity.note(returned.result() if returned.done() else None)
 
     @must_start
     async def checkpoint(self) -> None:
@@ -74,10 +124,11 @@ class AsyncTransaction(AsyncCaller):
         if not isinstance(heir, local.Begun):
             self._abort = self._ending = Failure("its locks were lost after its last checkpoint")
             # The next step may save its id, which must not be that of a commit.
-            self.id, self._is_over = self.id._replace(sequence=NEVER_ISSUED), False
+            self._txn, self._is_over = self._txn._replace(sequence=NEVER_ISSUED), False
             return
-        self.id, self._deadline = id_from_wire(heir.txn), deadline_after(timeout)
+        self._txn, self._deadline = id_from_wire(heir.txn), deadline_after(timeout)
         self._is_over, self._ending = False, None
+        self._identity = Identity(is_proved=True)
 
     @must_start
     async def hand_over(self) -> str:
@@ -86,6 +137,7 @@ class AsyncTransaction(AsyncCaller):
         The block then ends without a commit. If nobody takes it over, it aborts at its deadline.
         """
         self._divide()
+        await self._prove_id()
         issued = await self._give_up(local.HandOver(secret=secrets.token_bytes(16)))
         if not isinstance(issued, local.Issued):
             self._ending = Failure("the daemon gave no token for it")
@@ -133,9 +185,15 @@ class AsyncTransaction(AsyncCaller):
         is_told = isinstance(notice, local.Begun) or (
             notice is not None and notice.outcome == txn_pb2.OUTCOME_COMMITTED
         )
-        if not (is_told or await self._owner.resolve(self.id)):
-            self._ending = Failure(f"the host failed while it committed {self.id}")
-            raise self._ending
+        if not is_told:
+            if abort := self._identity.sure_abort():
+                self._ending = abort
+                raise abort
+            self._owner._receipts.keep(self._txn, self._identity.receipt)
+            if not await self._owner.resolve(self._txn):
+                self._ending = Failure(f"the host failed while it committed {self._txn}")
+                raise self._ending
+        self._identity.is_proved = True
         return notice
 
     async def _give_up(self, request: local.Commit | local.Checkpoint | local.HandOver) -> Any:
@@ -155,13 +213,16 @@ class AsyncTransaction(AsyncCaller):
             raise Failure(str(self._link.closed.result()))
         # Whoever was told of a timeout, and swallowed it, must not commit.
         await self._ensure_in_time()
-        request.txn.CopyFrom(id_to_wire(self.id))
-        self._ending = OutcomeUnknown(self.id)
+        request.txn.CopyFrom(id_to_wire(self._txn))
+        self._ending = self._identity.sure_abort() or OutcomeUnknown(self._txn)
         try:
             async with asyncio.timeout_at(self._deadline):
                 notice = await ask_to_own(self._link, request)
         except (Disconnected, TimeoutError):
             return None
+        except asyncio.CancelledError:
+            self._owner._receipts.keep(self._txn, self._identity.receipt)
+            raise
         except Refused as refusal:
             self._link.send(local.Cancel(txn=request.txn))
             self._ending = Vetoed(str(refusal))
@@ -175,7 +236,7 @@ class AsyncTransaction(AsyncCaller):
         self._is_over = True
         if not self._ending:
             self._ending = Requested("its block has ended")
-            self._link.send(local.Cancel(txn=id_to_wire(self.id)))
+            self._link.send(local.Cancel(txn=id_to_wire(self._txn)))
 
 
 def deadline_after(timeout: float) -> float:

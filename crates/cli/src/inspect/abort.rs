@@ -61,8 +61,8 @@ pub fn run(Args { txn: named, json, daemons }: Args) -> Result<bool> {
                 "{named} is committed by a checkpoint, and its locks went to {txn}."
             ))?;
         }
-        let refusal = if outcome == Outcome::Aborted { "" } else { " was NOT aborted. It" };
-        text::print(&format!("{txn}{refusal} is {words}."))?;
+        let ending = if outcome == Outcome::Aborted { "has ended" } else { "was NOT aborted" };
+        text::print(&format!("{txn} {ending}. Its outcome is {words}."))?;
     }
     Ok(is_aborted)
 }

@@ -68,22 +68,14 @@ pub fn connect(daemons: &Daemons, host: Option<HostId>) -> Result<Probe> {
     Ok(probe)
 }
 
-pub fn word(outcome: Outcome) -> &'static str {
-    first_word(words(outcome))
-}
-
 pub fn first_word(sentence: &str) -> &str {
-    // No log records the commit of a transaction that changed nothing.
-    if sentence == words(Outcome::Aborted) {
-        return "aborted_or_read_only";
-    }
-    sentence.split([',', ':']).next().unwrap_or_default()
+    sentence.split(':').next().unwrap_or_default()
 }
 
 pub fn words(outcome: Outcome) -> &'static str {
     match outcome {
-        Outcome::Committed => "committed",
-        Outcome::Aborted => "aborted, or changed nothing",
+        Outcome::Committed => "took_effect: it committed",
+        Outcome::Aborted => "no_effect: it aborted, or only read",
         Outcome::Undecided => {
             "undecided: it is still running, or its birth host's replicas cannot be reached"
         }

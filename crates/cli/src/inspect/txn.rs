@@ -58,7 +58,7 @@ pub fn run(args: Args) -> Result<bool> {
         let mut link = Link::of(txn, &survey);
         if link.branches.is_empty() {
             let outcome = outcome::ask(&args.reach.daemons, Some(survey.through), txn)?;
-            link.why = vec![format!("{txn} is on no host in sight. It is {outcome}.")];
+            link.why = vec![format!("{txn} is on no host in sight. Its outcome is {outcome}.")];
         }
         next = link.waits_for;
         if next.take_if(|holder| chain.iter().any(|link| link.txn == *holder)).is_some() {

@@ -93,8 +93,10 @@ fn outcome_answers_from_any_host_while_the_birth_host_is_dead() {
     dropped.call(1, "billing", "deposit other 1").unwrap();
     let committed = cluster.deposit(0, &[1, 2]);
     let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
-    for (txn, words) in [(committed, "committed\n"), (dropped.id, "aborted, or changed nothing\n")]
-    {
+    for (txn, words) in [
+        (committed, "took_effect: it committed\n"),
+        (dropped.id, "no_effect: it aborted, or only read\n"),
+    ] {
         let said = eventually(|| {
             let (definite, said) =
                 amalgam(cluster.directory(), &["outcome", &txn.to_string(), "--dir", "."]);
@@ -261,7 +263,7 @@ fn no_command_calls_a_reader_aborted_that_was_told_committed() {
     std::fs::write(cluster.directory().join("script"), format!("outcome {id}")).unwrap();
     for line in [&["outcome", &id, "--json"][..], &["abort", &id, "--json"], &["shell", "script"]] {
         let said = cluster.run(line).1;
-        assert!(said.contains("committed") && !said.contains("aborted"), "{said}");
+        assert!(said.contains("no_effect") && !said.contains("aborted"), "{said}");
     }
 }
 

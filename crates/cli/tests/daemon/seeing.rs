@@ -212,7 +212,9 @@ fn an_idle_holder_is_traced_to_its_process_and_aborted_and_a_commit_is_not() {
     });
     assert_says(holder.commit().unwrap_err(), "an operator");
     assert_eq!(
-        operator.sees(&format!("abort {committed}"), &["NOT aborted. It is committed"]).0,
+        operator
+            .sees(&format!("abort {committed}"), &["NOT aborted. Its outcome is took_effect"])
+            .0,
         1
     );
     assert_eq!(operator.sees("abort 9.1.1", &["there is no host 9"]).0, 2);

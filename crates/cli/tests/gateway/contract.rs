@@ -51,7 +51,7 @@ async fn every_operation_of_the_openapi_file_works() {
     let outcome = format!("/v1/outcomes/{}", txn.opened["id"].as_str().unwrap());
     assert_eq!(gateway.get(&outcome).await["outcome"], "undecided");
     let heir = gateway.handle(&txn.ok("checkpoint", json!({})).await);
-    assert_eq!(gateway.get(&outcome).await["outcome"], "committed");
+    assert_eq!(gateway.get(&outcome).await["outcome"], "took_effect");
     let token = heir.ok("hand-over", json!({})).await;
     gateway.handle(&gateway.ok("/v1/take-over", token).await).commit().await;
 

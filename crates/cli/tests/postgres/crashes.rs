@@ -7,7 +7,7 @@ use std::{
 };
 
 use amalgam::{
-    Bytes, Caller, Error, Outcome, Reason, Result, Style, Transaction, Vote,
+    Bytes, Caller, Effect, Error, Reason, Result, Style, Transaction, Vote,
     server::{self, Server},
 };
 use amalgam_lab::faults::Fault;
@@ -158,7 +158,7 @@ async fn commits_reach_a_database_that_was_away_until_all_had_forgotten() {
     end.deliver();
     let error = sql(&*fleet.begin().await, 1, &get(0)).await.unwrap_err();
     assert_eq!(error.reason(), Some(Reason::Failure), "calls fail at once meanwhile");
-    eventually(async || fleet.hosts[1].outcome(id).await == Ok(Outcome::Forgotten)).await;
+    eventually(async || fleet.hosts[1].outcome(id).await == Ok(Effect::Forgotten)).await;
 
     fleet.stop_service(1).await;
     fleet.cluster.heal(fleet.cluster.apply(Fault::Wipe, &[1]).unwrap()).unwrap();

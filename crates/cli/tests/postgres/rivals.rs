@@ -2,7 +2,7 @@
 
 use std::{process::Command, time::Duration};
 
-use amalgam::{Outcome, TxnId};
+use amalgam::{Effect, TxnId};
 use amalgam_daemon::Settings;
 use amalgam_lab::faults::Fault;
 use tokio::time::{sleep, timeout};
@@ -78,7 +78,7 @@ async fn a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits(
     assert!(why.contains(&gid) && gid.ends_with(&format!(":{id}")), "{why}");
 
     // The operator does as the refusal says.
-    eventually(async || fleet.hosts[0].outcome(id).await == Ok(Outcome::Committed)).await;
+    eventually(async || fleet.hosts[0].outcome(id).await == Ok(Effect::TookEffect)).await;
     fleet.bypass(1).await.batch_execute(&format!("COMMIT PREPARED '{gid}'")).await.unwrap();
     fleet.serve_at(4, fleet.take_over(4).await);
     eventually(async || fleet.hosts[4].status().await.unwrap().servers.len() == 2).await;
@@ -90,7 +90,7 @@ async fn a_removed_hosts_commit_is_remembered_while_it_is_prepared() {
     let settings = Settings { outcome_retention_s: Some(1), ..Settings::default() };
     let mut fleet = Fleet::with_hosts(5, 2, settings).await;
     let id = strand_a_commit(&mut fleet).await;
-    let is_told = |it| matches!(it, Outcome::Forgotten | Outcome::Aborted);
+    let is_told = |it| matches!(it, Effect::Forgotten | Effect::NoEffect);
     let changed = eventually(async || fleet.hosts[0].outcome(id).await.is_ok_and(is_told));
     if timeout(LIMIT / 2, changed).await.is_ok() && !fleet.prepared(1).await.is_empty() {
         panic!("it is still prepared, and {:?}", fleet.hosts[0].outcome(id).await);
@@ -109,7 +109,7 @@ async fn so_is_one_that_only_the_removed_hosts_log_knows_until_the_operator_has_
     let end = end.await;
     fleet.stop_service(1).await;
     drop(end);
-    eventually(async || fleet.hosts[0].outcome(id).await == Ok(Outcome::Forgotten)).await;
+    eventually(async || fleet.hosts[0].outcome(id).await == Ok(Effect::Forgotten)).await;
     let _for_good = fleet.cluster.apply(Fault::Kill, &[1]).unwrap();
     assert!(amalgam(&fleet, REMOVE).contains("amalgam fleet settle 1"));
 

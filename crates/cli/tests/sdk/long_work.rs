@@ -3,7 +3,7 @@
 use std::{process::Stdio, sync::Mutex, time::Duration};
 
 use amalgam::{
-    Bytes, Caller, Error, Host, HostId, Outcome, Reason, Result, Style, Transaction, TxnId, Vote,
+    Bytes, Caller, Effect, Error, Host, HostId, Reason, Result, Style, Transaction, TxnId, Vote,
     server::{self, Server},
 };
 use amalgam_lab::faults::Fault;
@@ -114,7 +114,7 @@ async fn a_waiter_does_not_get_in_between_and_read_locks_are_kept_too() {
         assert!(is_locked(&fleet, 1, "count tea").await);
         let mut txn = first.checkpoint().await.unwrap().checkpoint().await.unwrap();
         assert_eq!(fleet.hosts[2].resolve(id).await, Ok(true));
-        assert_eq!(fleet.hosts[0].outcome(txn.id()).await, Ok(Outcome::Undecided));
+        assert_eq!(fleet.hosts[0].outcome(txn.id()).await, Ok(Effect::Undecided));
         assert_eq!(txn.age(), age);
         assert!(is_locked(&fleet, 2, "add rum 1").await);
         assert!(!is_locked(&fleet, 2, "count rum").await);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam::{Abort, Error, Outcome, PAYLOAD_BYTES_MAX, Reason, store::Durability};
+use amalgam::{Abort, Effect, Error, PAYLOAD_BYTES_MAX, Reason, store::Durability};
 use amalgam_lab::faults::Fault;
 use futures::{FutureExt, future::try_join_all};
 
@@ -41,7 +41,7 @@ async fn a_wrong_call_spoils_nothing_but_half_a_call_aborts() {
     assert!(matches!(txn.call(1, "disk", huge).await, Err(Error::Refused(_))));
     let id = txn.id();
     txn.commit().await.unwrap();
-    assert_eq!(fleet.hosts[3].outcome(id).await, Ok(Outcome::Committed));
+    assert_eq!(fleet.hosts[3].outcome(id).await, Ok(Effect::TookEffect));
 
     let mut txn = fleet.hosts[0].begin().await.unwrap();
     let error = txn.call(1, "disk", "put a 2 reject").await.unwrap_err();
@@ -135,7 +135,7 @@ async fn deadlines_hold_while_the_daemon_stands_still() {
 async fn nothing_waits_for_ever_for_a_daemon_that_stands_still() {
     let fleet = Fleet::start(&[]).await;
     let (host, socket) = (&fleet.hosts[0], fleet.cluster.socket(0));
-    let id = host.begin().await.unwrap().id();
+    let id = host.begin().await.unwrap().proved_id().await.unwrap();
     let paused = fleet.cluster.apply(Fault::Pause, &[0]).unwrap();
     let mut shell = tokio::process::Command::new(env!("CARGO_BIN_EXE_amalgam"));
     shell.args(["shell", "--socket"]).arg(&socket).kill_on_drop(true);

@@ -128,7 +128,8 @@ impl Host {
                 let why = format!("this daemon speaks version {VERSION}, not {}", hello.version);
                 return Err(Violation(why));
             }
-            Request::Hello(_) => {
+            Request::Hello(hello) => {
+                txns.handle_hello(session, &hello);
                 sessions.insert(session);
                 let (host, hosts) = (cx.config.host, cx.config.placement.hosts());
                 let descent = cx.config.placement.descent();

@@ -109,9 +109,14 @@ impl Caller {
 
     /// Answers without ballots or a proof. So another host may be sent only an abort this way.
     pub fn answer(self, cx: &mut Context, result: CallResult) {
+        self.answer_with_receipt(cx, result, None);
+    }
+
+    /// The same. Only an owner has a use for the receipt.
+    pub fn answer_with_receipt(self, cx: &mut Context, result: CallResult, receipt: Option<u64>) {
         match self {
             Self::Session { session, tag, .. } | Self::Confirmer { session, tag, .. } => {
-                cx.notify(session, Returned { tag, result })
+                cx.notify(session, Returned { tag, result, receipt })
             }
             Self::Peer { host, call } => {
                 cx.send(host, Return { call, result, may_run_on: Some(true), ..Return::default() })

@@ -15,7 +15,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, HostId, Outcome, TxnId,
+    Abort, HostId, NEVER_ISSUED, Outcome, TxnId,
     local::{AskOutcome, Finished, Known},
     peer::{Inquire, Verdict, Verdicts},
     record::{Part, Pledge},
@@ -98,6 +98,8 @@ impl Inquiries {
         let asker = Asker::Session(session, tag);
         if txn.birth >= cx.config.placement.hosts() {
             cx.refuse(session, tag, format!("there is no host {}", txn.birth));
+        } else if txn.sequence == NEVER_ISSUED {
+            self.tell(cx, asker, plain(txn, Outcome::Aborted));
         } else if let Some(verdict) = self.verdict(cx, table, txn) {
             self.tell(cx, asker, verdict);
         } else {
@@ -161,7 +163,7 @@ impl Inquiries {
 
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
         for (txn, _) in Vec::from_iter(self.pledging.extract_if(.., |_, force| *force <= done)) {
-            // A reader's decision reaches the ledger only with this force, and is then told from there.
+            // A receipt reaches the ledger only with its decision, and is then told from there.
             if cx.replicas.own_ledger().outcome(txn) != Outcome::Committed {
                 self.tell_all(cx, &plain(txn, Outcome::Aborted));
             }

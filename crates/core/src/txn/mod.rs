@@ -47,7 +47,7 @@ use std::{
 };
 
 use amalgam_wire::{Abort, HostId, Reason, Stamp, TxnId, peer::Proof, record::NewsRow};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 pub(crate) use self::table::Table;
 use self::{
@@ -101,6 +101,8 @@ pub(crate) struct Manager {
     table: Table,
     shared: Shared,
     intake: Intake,
+    /// The sessions that show no id before its transaction's first reply, and so may be told it at once.
+    id_hiders: FxHashSet<SessionId>,
     /// How long a transaction and its heirs may last together, if the driver limits that.
     chain_time_max: Option<Duration>,
     /// The newest call from each peer. Calls arrive in order, so an older one is a repeat.

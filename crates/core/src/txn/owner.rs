@@ -21,6 +21,11 @@ pub(super) fn patience(cx: &Context) -> Duration {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Owner {
+    /// Its request to begin, with this tag, waits for the proof of its id.
+    Beginning {
+        session: SessionId,
+        tag: u64,
+    },
     Working(SessionId),
     /// It has asked to commit, by the request with this tag.
     Waiting {
@@ -37,7 +42,9 @@ pub(super) enum Owner {
 impl Owner {
     pub fn session(self) -> Option<SessionId> {
         match self {
-            Self::Working(session) | Self::Waiting { session, .. } => Some(session),
+            Self::Beginning { session, .. }
+            | Self::Working(session)
+            | Self::Waiting { session, .. } => Some(session),
             Self::HandedOver(_) | Self::Gone => None,
         }
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use amalgam_wire::{
     Abort, NEVER_BEGUN, Reason, Token, TxnId,
     local::{
-        Begin, Begun, Call, Checkpoint, Commit, Confirm, HandOver, Issue, Issued, Redeem, Request,
-        TakeOver,
+        Begin, Begun, Call, Checkpoint, Commit, Confirm, HandOver, Hello, Issue, Issued, Redeem,
+        Request, TakeOver,
     },
     peer::Heir,
     record::Data,
@@ -14,7 +14,7 @@ use amalgam_wire::{
 
 use super::{
     Intake, Manager,
-    branch::Branch,
+    branch::{Branch, RECEIPTS_SINCE},
     call::{Callee, Caller, Presented},
     owner::{Owner, refuse},
     tokens::{dated, is_same, new_token},
@@ -47,9 +47,21 @@ impl Manager {
         let mut root = Branch::root(cx.now, txn, age, session, deadline);
         root.user = cx.user(session);
         root.annotate(begin.label.as_deref(), begin.traceparent.as_deref());
+        let begun = root.begun(begin.tag);
         self.table.insert(root);
-        cx.notify(session, Begun { tag: begin.tag, txn, age, timeout_ms: None });
-        Some(txn)
+        if self.id_hiders.contains(&session) || planted!("id-unproved") {
+            cx.notify(session, begun);
+        } else {
+            self.step(cx, txn, |root, cx, shared| root.prove_id(cx, shared, session, begin.tag));
+        }
+        self.table.get(txn).map(Branch::txn)
+    }
+
+    /// A process says whether it hides ids from its users until they are proved.
+    pub fn handle_hello(&mut self, session: SessionId, hello: &Hello) {
+        if hello.hides_ids() {
+            self.id_hiders.insert(session);
+        }
     }
 
     /// Takes any other request that is about a transaction.
@@ -175,6 +187,7 @@ impl Manager {
             root.fail(cx, shared, Abort::new(Reason::Requested, "its owner has gone"));
         });
         self.shared.aborted.retain(|_, (owner, _)| *owner != session);
+        self.id_hiders.remove(&session);
     }
 
     pub fn call(&mut self, cx: &mut Context, session: SessionId, call: Call) {
@@ -186,10 +199,23 @@ impl Manager {
         if host >= cx.config.placement.hosts() {
             cx.refuse(session, tag, format!("there is no host {host}"));
         } else if let Some(caller) = self.admit_caller(cx, txn, session, tag, within) {
+            self.draw_receipt(cx, txn, session, within);
             self.step(cx, txn, |it, cx, shared| {
                 it.expect_call(&tasks);
                 it.call(cx, shared, caller, (host, service), Some(payload))
             });
+        }
+    }
+
+    /// Gives a call its receipt, if it is the owner's.
+    fn draw_receipt(&mut self, cx: &Context, txn: TxnId, session: SessionId, within: Option<u64>) {
+        if within.is_none()
+            && self.is_owner(session, txn)
+            && self.table.peek_id(txn.birth).term == txn.term
+            && cx.config.placement.protocol() >= RECEIPTS_SINCE
+        {
+            let receipt = self.table.next_id(txn.birth).sequence;
+            self.table.get_mut(txn).into_iter().for_each(|root| root.set_receipt(receipt));
         }
     }
 
@@ -253,7 +279,7 @@ impl Manager {
         cx.out.count("hand_overs");
         root.set_owner(Owner::Working(session));
         let timeout_ms = Some(root.timeout_ms(cx.now));
-        cx.notify(session, Begun { tag, txn: root.txn(), age: root.age(), timeout_ms });
+        cx.notify(session, Begun { timeout_ms, ..root.begun(tag) });
     }
 
     fn issue(
@@ -267,6 +293,7 @@ impl Manager {
         let shown = Token { secret: dated(&token.secret, cx.now), ..token };
         cx.notify(session, Issued { tag, token: shown.to_string() });
         if let Some(caller) = self.admit_caller(cx, txn, session, returned_tag, within) {
+            self.draw_receipt(cx, txn, session, within);
             let callee = Callee::Token(token.secret, Presented::Never);
             self.step(cx, txn, |it, cx, shared| {
                 it.expect_call(&issue.tasks);

@@ -120,7 +120,7 @@ impl Ward {
     pub fn decide(&mut self, replicas: &mut Replicas, truth: &mut Truth) -> TxnId {
         self.sequence += 1;
         let txn = TxnId { birth: self.host, term: self.term.unwrap(), sequence: self.sequence };
-        replicas.write(Record::Decided(Decided { txn, parts: Vec::new() }));
+        replicas.write(Record::Decided(Decided { txn, ..Decided::default() }));
         self.close_gap(replicas, truth);
         if !truth.listeners.is_empty() && replicas.can_prove(self.now) {
             self.proofs.extend(truth.listeners.iter().map(|&it| (replicas.prove(it), self.next)));

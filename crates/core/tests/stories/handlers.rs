@@ -946,27 +946,26 @@ fn a_handlers_confirmation_fails_if_it_may_have_read_what_a_forgotten_call_wrote
 const WARM_STORES: Cast =
     Cast { servers: Servers::StoresThatDie, is_warm: true, writes_y_first: false };
 
-// Known issue: journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
+// A bound: journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
 #[test]
-#[should_panic(expected = "a handler with the old x can read the new y")]
-fn a_handler_is_stopped_in_time_when_its_caller_is_rolled_back() {
+fn a_handler_whose_caller_is_rolled_back_cannot_confirm_and_its_owner_is_shown_nothing() {
     let (mut scene, snapshot, ()) = twins(WARM_STORES, |_| ());
-    call_y_from_x(&mut scene, None, false);
+    let call = call_y_from_x(&mut scene, None, false);
     scene.stage.set_back(4, snapshot);
     scene.write();
-    scene.assert_stopped_in_time();
+    scene.confirm(scene.y, Some(call));
+    assert_eq!(scene.wait_for_return(scene.y), Err(Reason::Failure));
+    assert_eq!(scene.wait_for_return(scene.reader), Err(Reason::Failure));
 }
 
 #[test]
-fn a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit() {
+fn no_rollback_changes_what_is_said_of_a_reader() {
     let (mut scene, snapshot, ()) = twins(WARM_STORES, |it| it.read(it.x));
     scene.commit_at(scene.reader, scene.txn, &[]);
+    let first = scene.stage.outcome(8, scene.txn);
     scene.stage.set_back(0, snapshot);
     scene.stage.pass_ms(3000);
-    assert!(
-        scene.stage.outcome(0, scene.txn) != amalgam_wire::Outcome::Aborted,
-        "its second answer is an abort"
-    );
+    assert_eq!([first, scene.stage.outcome(0, scene.txn)], [amalgam_wire::Outcome::Aborted; 2]);
 }
 
 #[test]

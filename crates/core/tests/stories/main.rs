@@ -17,6 +17,7 @@ mod forked_guardians;
 mod gaps;
 mod growth;
 mod handlers;
+mod identity;
 mod implicit_votes;
 mod impostors;
 mod late_messages;

@@ -500,9 +500,14 @@ impl Stage {
         self.input(process.host, Input::Request(process.session, request.into()));
     }
 
+    /// A process whose SDK hides each id until the first reply.
     pub fn owner(&mut self, host: HostId) -> Process {
+        self.connect(host, true)
+    }
+
+    pub fn connect(&mut self, host: HostId, hides_ids: bool) -> Process {
         let process = Process { host, session: SessionId(self.fresh()), name: "" };
-        self.ask(process, local::Hello { version: VERSION });
+        self.ask(process, local::Hello { version: VERSION, hides_ids: Some(hides_ids) });
         hears!(self, process, Welcome);
         process
     }

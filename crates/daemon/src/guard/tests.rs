@@ -47,7 +47,7 @@ fn begin(guard: &mut Guard, client: &mut Client, id: u64, age: Option<u64>) -> O
         unreachable!()
     };
     let txn = TxnId { birth: 0, term: 1, sequence: id };
-    let begun = Begun { tag: 1, txn, age: begin.age.unwrap_or(id), timeout_ms: None };
+    let begun = Begun { tag: 1, txn, age: begin.age.unwrap_or(id), ..Begun::default() };
     guard.note(client, &begun.into());
     Some(begun)
 }
@@ -161,7 +161,10 @@ fn a_transaction_counts_until_it_is_really_out_of_the_users_hands() {
     assert!(begin(guard, &mut greedy, 2, None).is_none());
 
     ask(guard, &mut taker, TakeOver { tag: 4, ..TakeOver::default() }).unwrap();
-    guard.note(&mut taker, &Begun { tag: 4, txn, age: 1, timeout_ms: Some(1) }.into());
+    guard.note(
+        &mut taker,
+        &Begun { tag: 4, txn, age: 1, timeout_ms: Some(1), receipt: None }.into(),
+    );
     begin(guard, &mut greedy, 2, None).unwrap();
     assert!(begin(guard, &mut taker, 3, None).is_none());
 }

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU32, time::Duration};
 
-use amalgam::{Abort, Bytes, Caller, Error, Host, Reason, Result, Transaction, TxnId};
+use amalgam::{Abort, Bytes, Caller, Effect, Error, Host, Reason, Result, Transaction, TxnId};
 use axum::{extract::State, http::HeaderMap};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -143,7 +143,10 @@ async fn begin(
 ) -> Response<Begun> {
     let idle = gateway.idle(it.idle_ms)?;
     let host = gateway.host_with(it.timeout_ms, it.label, &headers).with_yielding(it.can_yield);
-    gateway.own(host.begin_aged(it.age).await?, idle)
+    let txn = host.begin_aged(it.age).await?;
+    // The handle holds the id, and the client may be on a machine that outlives a rollback of this one.
+    txn.proved_id().await?;
+    gateway.own(txn, idle)
 }
 
 /// Commit, once all calls have returned. If one of them is then rejected, or has not yet arrived whole, it aborts.
@@ -228,13 +231,13 @@ struct Known {
     outcome: Outcome,
 }
 
-/// `aborted` also stands for a transaction that changed nothing. `forgotten` may have committed: it ended too long ago to tell, or before a restore, a rescue or the last resort.
+/// `no_effect` is said of a transaction that aborted or only read. `forgotten` may have taken effect: it ended too long ago to tell, or before a restore, a rescue or the last resort.
 #[derive(Serialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 enum Outcome {
     Undecided,
-    Committed,
-    Aborted,
+    TookEffect,
+    NoEffect,
     Forgotten,
 }
 
@@ -244,10 +247,10 @@ enum Outcome {
 async fn outcome(State(gateway): Shared, Segment(id): Segment) -> Response<Known> {
     let id = id.parse::<TxnId>().map_err(|error| Error::Refused(error.to_string()))?;
     let outcome = match gateway.host.outcome(id).await? {
-        amalgam::Outcome::Undecided => Outcome::Undecided,
-        amalgam::Outcome::Committed => Outcome::Committed,
-        amalgam::Outcome::Aborted => Outcome::Aborted,
-        amalgam::Outcome::Forgotten => Outcome::Forgotten,
+        Effect::Undecided => Outcome::Undecided,
+        Effect::TookEffect => Outcome::TookEffect,
+        Effect::NoEffect => Outcome::NoEffect,
+        Effect::Forgotten => Outcome::Forgotten,
     };
     Ok(Json(Known { outcome }))
 }

@@ -1,4 +1,4 @@
-//! The transactions born on one host that committed, at about one bit each.
+//! The transactions born on one host that committed, and their receipts, at about a bit for each id and each call.
 
 use std::collections::BTreeMap;
 

@@ -391,10 +391,13 @@ impl Ledger {
     }
 
     /// In a later term a guardian may already have answered "aborted", so the decision is void.
-    fn decide(&mut self, &Decided { txn, ref parts }: &Decided) {
+    fn decide(&mut self, &Decided { txn, ref parts, receipt }: &Decided) {
         let committed = txn.term == self.term || planted!("commit-in-later-term");
         if committed {
             self.decisions.insert(txn.stamp());
+            if let Some(sequence) = receipt {
+                self.decisions.insert(Stamp { term: txn.term, sequence });
+            }
             parts.iter().for_each(|part| self.held.insert(part.clone()));
         }
         self.end(txn, committed);

@@ -137,7 +137,7 @@ impl Link {
         let link = Self(Arc::new(Closer(state.clone())));
         let mut socket =
             Socket { stream, state, incoming: BytesMut::new(), notices: VecDeque::new() };
-        link.send(Hello { version: VERSION });
+        link.send(Hello { version: VERSION, hides_ids: Some(true) });
         let first = socket.run(|_, notices| notices.pop_front().map_or(Poll::Pending, Poll::Ready));
         match first.await? {
             Notice::Welcome(welcome) => {

@@ -41,7 +41,7 @@ impl Deadline {
 
     /// The daemon tells of an abort only when asked. A veto must not pass for a timeout, which is retried.
     pub async fn error_of(txn: &Caller) -> Error {
-        let asked = txn.link.ask(|tag| Confirm { tag, txn: txn.id(), within: None });
+        let asked = txn.link.ask(|tag| Confirm { tag, txn: txn.unproved_id(), within: None });
         match timeout(REASON_WAIT, asked).await.map(|answer| Caller::result_of(answer?)) {
             Ok(Err(error @ Error::Aborted(_))) if !error.is_transient() => error,
             _ => Self::error(),

@@ -1,6 +1,8 @@
 //! The owner's side: beginning transactions, ending them, and asking what became of them.
 
 mod deadline;
+mod effect;
+pub(crate) mod identity;
 mod once;
 mod transaction;
 
@@ -21,11 +23,12 @@ use tokio::{
 };
 
 pub(crate) use self::deadline::Deadline;
-pub use self::{once::Once, transaction::Transaction};
+use self::identity::Receipts;
+pub use self::{effect::Effect, once::Once, transaction::Transaction};
 use crate::{
     Caller, Error, Result,
     backoff::Backoff,
-    link::{Link, unexpected},
+    link::{Link, lock, unexpected},
     store::RACE,
 };
 
@@ -62,6 +65,7 @@ struct Connection {
     /// Of the retries that wait for the daemon, only one dials.
     dialling: Mutex<()>,
     retry_places: Semaphore,
+    receipts: std::sync::Mutex<Receipts>,
 }
 
 impl Host {
@@ -76,6 +80,7 @@ impl Host {
                 link: Mutex::new(link),
                 dialling: Mutex::new(()),
                 retry_places: Semaphore::new(RETRIES_QUEUED_MAX),
+                receipts: Default::default(),
             }),
             timeout: Duration::from_secs(10),
             patience: Duration::from_secs(30),
@@ -258,7 +263,7 @@ impl Host {
             label: self.label.as_deref().map(Into::into),
             traceparent: self.traceparent.as_deref().map(Into::into),
         };
-        let begin = async { Transaction::begin(self.link().await?, request, deadline).await };
+        let begin = async { Transaction::begin(self, request, deadline).await };
         deadline.bound(begin).await.map_err(Error::before_commit)
     }
 
@@ -266,15 +271,28 @@ impl Host {
     /// [handed over](Transaction::hand_over). Its deadline stays. A token is good once.
     pub async fn take_over(&self, token: &str) -> Result<Transaction> {
         let timeout_ms = self.timeout_ms();
-        let take_over =
-            async { Transaction::take_over(self.link().await?, token.into(), timeout_ms).await };
+        let take_over = async { Transaction::take_over(self, token.into(), timeout_ms).await };
         Deadline::after(timeout_ms).bound(take_over).await
     }
 
-    /// What is known now of a transaction that was born on any host. It is [`Outcome::Forgotten`] also if
+    /// What is known now of a transaction that was born on any host. It is [`Effect::Forgotten`] also if
     /// a restore, a rescue or the last resort may have lost its commit.
-    pub async fn outcome(&self, txn: TxnId) -> Result<Outcome> {
-        answered(self.ask_outcome(txn, Outcome::Forgotten)).await
+    pub async fn outcome(&self, txn: TxnId) -> Result<Effect> {
+        answered(self.ask_effect(txn)).await
+    }
+
+    /// If this is the owner, the commit must also be that of its own calls.
+    async fn ask_effect(&self, txn: TxnId) -> Result<Effect> {
+        let effect = self.ask_outcome(txn, Outcome::Forgotten).await?.into();
+        let receipt = lock(&self.connection.receipts).of(txn);
+        let Some(receipt) = receipt.filter(|_| effect == Effect::TookEffect) else {
+            return Ok(effect);
+        };
+        Ok(match self.ask_outcome(receipt, Outcome::Forgotten).await?.into() {
+            // The machine was rolled back. Some of the calls have taken effect, so they must not be retried either.
+            Effect::NoEffect => Effect::Forgotten,
+            effect => effect,
+        })
     }
 
     /// Like [`Self::outcome`], for a server that must finish its part as the others did. They treat a commit
@@ -296,18 +314,19 @@ impl Host {
         }
     }
 
-    /// Waits for a transaction's outcome, through restarts of the daemon: true if it committed,
-    /// false if it aborted or changed nothing. The error is [`Error::Unknown`] if patience runs out
-    /// or the outcome is forgotten.
+    /// Waits for a transaction's outcome, through restarts of the daemon: true if it took effect,
+    /// false if it had none, since it aborted or only read. The error is [`Error::Unknown`] if
+    /// patience runs out or the outcome is forgotten. It is that too for the transaction's own owner,
+    /// if its machine was rolled back and other calls than its own have committed under the id.
     pub async fn resolve(&self, txn: TxnId) -> Result<bool> {
         let decided = async {
             let mut backoff = Backoff::new();
             loop {
-                match self.ask_outcome(txn, Outcome::Forgotten).await {
-                    Ok(Outcome::Committed) => return Some(true),
-                    Ok(Outcome::Aborted) => return Some(false),
-                    Ok(Outcome::Undecided) | Err(Error::Disconnected(_)) => backoff.pause().await,
-                    Ok(Outcome::Forgotten) | Err(_) => return None,
+                match self.ask_effect(txn).await {
+                    Ok(Effect::TookEffect) => return Some(true),
+                    Ok(Effect::NoEffect) => return Some(false),
+                    Ok(Effect::Undecided) | Err(Error::Disconnected(_)) => backoff.pause().await,
+                    Ok(Effect::Forgotten) | Err(_) => return None,
                 }
             }
         };

@@ -1,16 +1,19 @@
 //! One transaction, in the hands of its owner.
 
-use std::ops::{Deref, DerefMut};
+use std::{
+    ops::{Deref, DerefMut},
+    sync::Arc,
+};
 
 use amalgam_wire::{
     Abort, Outcome, Reason, TxnId,
     local::{Begin, Begun, Cancel, Checkpoint, Commit, HandOver, Notice, Request, TakeOver},
 };
 
-use super::Deadline;
+use super::{Connection, Deadline, Host};
 use crate::{
     Caller, Error, Result,
-    link::{Link, unexpected},
+    link::{Link, lock, unexpected},
     token,
 };
 
@@ -19,6 +22,7 @@ use crate::{
 #[must_use = "a transaction that is dropped is aborted"]
 pub struct Transaction {
     caller: Caller,
+    connection: Arc<Connection>,
     /// What each heir gets.
     pub(super) timeout_ms: u32,
     deadline: Deadline,
@@ -26,36 +30,68 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub(super) async fn begin(link: Link, begin: Begin, deadline: Deadline) -> Result<Self> {
-        let timeout_ms = begin.timeout_ms;
+    pub(super) async fn begin(host: &Host, begin: Begin, deadline: Deadline) -> Result<Self> {
+        let (link, timeout_ms) = (host.link().await?, begin.timeout_ms);
         match link.ask(|tag| Begin { tag, ..begin }).await? {
-            Notice::Begun(begun) => Ok(Self::new(link, begun, timeout_ms, deadline)),
+            Notice::Begun(begun) => {
+                Ok(Self::new(&host.connection, link, begun, timeout_ms, deadline))
+            }
             Notice::Finished(refusal) => Err(refusal.abort.unwrap_or_default().into()),
             other => Err(unexpected(other)),
         }
     }
 
-    pub(super) async fn take_over(link: Link, token: String, timeout_ms: u32) -> Result<Self> {
+    pub(super) async fn take_over(host: &Host, token: String, timeout_ms: u32) -> Result<Self> {
+        let link = host.link().await?;
         match link.ask(|tag| TakeOver { tag, token }).await? {
             Notice::Begun(begun) => {
-                Ok(Self::new(link, begun, timeout_ms, Deadline::after(begun.timeout_ms())))
+                let deadline = Deadline::after(begun.timeout_ms());
+                Ok(Self::new(&host.connection, link, begun, timeout_ms, deadline).proved())
             }
             other => Err(unexpected(other)),
         }
     }
 
-    fn new(link: Link, begun: Begun, timeout_ms: u32, deadline: Deadline) -> Self {
+    fn new(
+        connection: &Arc<Connection>,
+        link: Link,
+        begun: Begun,
+        timeout_ms: u32,
+        deadline: Deadline,
+    ) -> Self {
         let caller = Caller::for_owner(link, begun.txn, begun.age, deadline);
-        Self { caller, timeout_ms, deadline, is_given_up: false }
+        caller.identity(|it| it.receipt = begun.receipt);
+        Self { caller, connection: connection.clone(), timeout_ms, deadline, is_given_up: false }
+    }
+
+    /// No token of a hand-over is given, and no heir named, before the id is proved.
+    fn proved(self) -> Self {
+        self.identity(|it| it.is_proved = true);
+        self
+    }
+
+    /// The error for a request to commit that got no answer.
+    fn unanswered(&self) -> Error {
+        let (txn, identity) = (self.unproved_id(), self.identity(|it| it.clone()));
+        if let Some(abort) = identity.sure_abort() {
+            return abort.into();
+        }
+        if let Some(receipt) = identity.receipt {
+            lock(&self.connection.receipts).keep(txn, receipt);
+        }
+        Error::Unknown(txn)
     }
 
     /// Commits, once all calls have returned. The error is [`Error::Aborted`] or
     /// [`Error::Unknown`].
     pub async fn commit(mut self) -> Result<()> {
-        let txn = self.id();
+        let txn = self.unproved_id();
         match self.give_up(|tag| Commit { tag, txn }).await? {
-            Some(Notice::Finished(it)) if it.outcome() == Outcome::Committed => Ok(()),
-            _ => Err(Error::Unknown(txn)),
+            Some(Notice::Finished(it)) if it.outcome() == Outcome::Committed => {
+                self.identity(|it| it.is_proved = true);
+                Ok(())
+            }
+            _ => Err(self.unanswered()),
         }
     }
 
@@ -63,12 +99,13 @@ impl Transaction {
     /// a new id, the same age, and its whole timeout before it. The errors are those of
     /// [`Self::commit`], and after either the locks are gone.
     pub async fn checkpoint(mut self) -> Result<Self> {
-        let (txn, timeout_ms) = (self.id(), self.timeout_ms);
+        let (txn, timeout_ms) = (self.unproved_id(), self.timeout_ms);
         match self.give_up(|tag| Checkpoint { tag, txn, timeout_ms }).await? {
             Some(Notice::Begun(heir)) => {
-                Ok(Self::new(self.link.clone(), heir, timeout_ms, Deadline::after(timeout_ms)))
+                let (link, deadline) = (self.link.clone(), Deadline::after(timeout_ms));
+                Ok(Self::new(&self.connection, link, heir, timeout_ms, deadline).proved())
             }
-            _ => Err(Error::Unknown(txn)),
+            _ => Err(self.unanswered()),
         }
     }
 
@@ -76,7 +113,7 @@ impl Transaction {
     /// this host passes to [`crate::Host::take_over`]. This one may exit. If nobody takes it over,
     /// it keeps its locks until its deadline. After an error it never commits.
     pub async fn hand_over(mut self) -> Result<String> {
-        let (txn, secret) = (self.id(), token::new_secret()?);
+        let (txn, secret) = (self.proved_id().await?, token::new_secret()?);
         match self.give_up(|tag| HandOver { tag, txn, secret }).await? {
             Some(Notice::Issued(issued)) => Ok(issued.token),
             _ => Err(Abort::new(Reason::Failure, "the daemon gave no token for it").into()),
@@ -135,7 +172,7 @@ impl AsMut<Caller> for Transaction {
 impl Drop for Transaction {
     fn drop(&mut self) {
         if !self.is_given_up {
-            self.link.send_now(Cancel { txn: self.id() });
+            self.link.send_now(Cancel { txn: self.unproved_id() });
         }
     }
 }

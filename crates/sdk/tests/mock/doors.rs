@@ -23,7 +23,7 @@ async fn without_a_digest_only_a_confirmed_run_responds() {
         daemon.tell(Invoke { txn: id(1), tag, ..Invoke::default() }).await;
         let (tag, abort) =
             (hears!(daemon, Confirm).tag, Abort::new(Reason::Failure, "rolled back"));
-        daemon.tell(Returned { tag, result: abort.clone().into() }).await;
+        daemon.tell(Returned { tag, result: abort.clone().into(), receipt: None }).await;
         assert_eq!(
             hears!(daemon, Reply).result.answer,
             Some(amalgam_wire::Answer::Aborted(abort.clone()))

@@ -4,5 +4,6 @@ mod bursts;
 mod counters;
 mod daemon;
 mod doors;
+mod identity;
 mod outcomes;
 mod servers;

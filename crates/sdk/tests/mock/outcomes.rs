@@ -1,6 +1,6 @@
 //! An owner is never told of an abort that may have been a commit.
 
-use amalgam::{Error, Host, Outcome};
+use amalgam::{Effect, Error, Host, Outcome};
 use amalgam_wire::local::{Known, Welcome};
 use tokio::sync::oneshot;
 
@@ -26,7 +26,7 @@ async fn a_commit_that_may_have_been_lost_is_not_called_aborted() {
             let tag = hears!(daemon, AskOutcome).tag;
             daemon.tell(Known { tag, outcome: Outcome::Aborted.into(), may_be_lost }).await;
         }
-        let expected = (Err(Error::Unknown(id(1))), Ok(Outcome::Forgotten), Ok(Outcome::Aborted));
+        let expected = (Err(Error::Unknown(id(1))), Ok(Effect::Forgotten), Ok(Outcome::Aborted));
         assert_eq!(told.await.unwrap(), expected);
     }
 }

@@ -94,6 +94,12 @@ async fn a_handler_confirms_within_its_call_and_may_still_reject() {
     daemon.invoke(7, id(1), "!").await;
     let confirm = hears!(daemon, Confirm);
     assert_eq!((confirm.txn, confirm.within), (id(1), Some(7)));
-    daemon.tell(Returned { tag: confirm.tag, result: Answer::Reply(Bytes::new()).into() }).await;
+    daemon
+        .tell(Returned {
+            tag: confirm.tag,
+            result: Answer::Reply(Bytes::new()).into(),
+            receipt: None,
+        })
+        .await;
     assert_eq!(answer_to(&mut daemon, 7).await, Answer::Rejected("no".into()));
 }

@@ -40,7 +40,7 @@ async fn reject(world: &'static World, mut stream: UnixStream) -> Result<(), Box
             host.with_patience(Duration::from_secs_f64(plan["rejects"].as_f64().unwrap_or(0.)));
         let (plan, note) = (&plan, &note);
         let ended = host.transact(|txn| async move {
-            note("begin", txn.id().to_string().into());
+            note("begin", txn.proved_id().await?.to_string().into());
             let steps = Steps { world, txn: &txn, writer: &Value::Null };
             for step in plan["steps"].as_array().into_iter().flatten() {
                 note("send", step.clone());

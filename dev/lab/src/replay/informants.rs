@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, path::PathBuf, time::Duration};
 
-use amalgam::Host;
+use amalgam::{Effect, Host};
 use amalgam_wire::{HostId, TxnId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
@@ -92,9 +92,9 @@ impl Informant {
     async fn ask(&self, txn: TxnId) -> Option<Outcome> {
         let host = self.connection.get_or_try_init(|| Host::connect(&self.socket)).await.ok()?;
         match host.outcome(txn).await.ok()? {
-            amalgam_wire::Outcome::Committed => Some(Outcome::Committed),
-            amalgam_wire::Outcome::Aborted => Some(Outcome::Aborted),
-            amalgam_wire::Outcome::Undecided | amalgam_wire::Outcome::Forgotten => None,
+            Effect::TookEffect => Some(Outcome::Committed),
+            Effect::NoEffect => Some(Outcome::Aborted),
+            Effect::Undecided | Effect::Forgotten => None,
         }
     }
 }

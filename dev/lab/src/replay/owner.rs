@@ -112,7 +112,7 @@ impl<'a> Owner<'a> {
                 host.with_timeout(deadline).with_yielding(can_yield).begin_aged(self.age).await?;
             self.birthplace.heard();
             self.age = Some(txn.age());
-            attempt.txn = Some(Txn(txn.id()));
+            attempt.txn = Some(Txn(txn.unproved_id()));
             cells::run_steps(steps, &|op| ops.perform(&txn, op)).await?;
             Ok::<_, Error>((host, txn))
         };
@@ -120,7 +120,7 @@ impl<'a> Owner<'a> {
         let (host, txn) = timeout(deadline + GRACE, work).await.map_err(gave_up)??;
         match end {
             End::Commit => {
-                let id = txn.id();
+                let id = txn.unproved_id();
                 attempt.commit_us = Some(ops.clock.now_us());
                 let told = timeout(deadline.max(COMMIT_PATIENCE) + GRACE, txn.commit()).await;
                 return told.unwrap_or(Err(Error::Unknown(id)));

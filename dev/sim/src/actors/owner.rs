@@ -229,6 +229,9 @@ impl Owner {
         else {
             return;
         };
+        if matches!(returned.result.answer, Some(Answer::Reply(_))) {
+            cx.truth.disclose(txn);
+        }
         match returned.result.answer {
             Some(Answer::Aborted(abort)) => {
                 self.hear_abort(&abort, cx);

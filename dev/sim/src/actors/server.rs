@@ -154,7 +154,7 @@ impl Server {
     }
 
     fn handle_returned(&mut self, returned: Returned, cx: &mut Context) {
-        let Returned { tag, result } = self.courier.complete(returned, cx);
+        let Returned { tag, result, .. } = self.courier.complete(returned, cx);
         let Some(purpose @ (txn, within)) = self.calls.remove(&tag) else { return };
         let (accesses, abort) = match result.answer {
             Some(Answer::Reply(reply)) => (decode(&reply).collect(), None),

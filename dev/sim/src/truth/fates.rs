@@ -52,6 +52,8 @@ pub struct Attempt {
     pub(super) asked_at: Instant,
     /// An owner has been given this id. A server may hear of an heir's first.
     pub(super) is_owned: bool,
+    /// Its owner's SDK would show the id by now.
+    pub(super) is_disclosed: bool,
     begun_at: Time,
     pub(super) timeout: Duration,
     /// It was born on an old copy of a host, in a term that may have closed long before.
@@ -64,8 +66,9 @@ pub struct Attempt {
     /// A server voted volatile or recoverable.
     changed: bool,
     pub(super) fate: Option<(bool, Hearer)>,
-    /// Who was told that it "aborted or changed nothing".
+    /// Who was told that it had no effect, and who that it took effect.
     denied: Option<HostId>,
+    affirmed: Option<HostId>,
     pub(super) forebear: Option<TxnId>,
     /// The one that its owner was given.
     pub(super) heir: Option<TxnId>,
@@ -254,16 +257,14 @@ impl Truth {
     }
 
     pub fn answer(&mut self, txn: TxnId, outcome: Outcome, asker: HostId) {
+        self.judge_lasting_answer(txn, outcome, asker);
         match outcome {
             Outcome::Undecided => {}
             Outcome::Committed => self.note_fate(txn, true, Hearer::Asker(asker)),
             Outcome::Aborted if self.has_two_lives(txn) => {
                 self.note_fate(txn, false, Hearer::Asker(asker))
             }
-            Outcome::Aborted => {
-                self.attempt(txn).denied = Some(asker);
-                self.judge_denial(txn);
-            }
+            Outcome::Aborted => self.judge_denial(txn),
             Outcome::Forgotten => {
                 let attempt = &self.attempts[&txn];
                 // Only a clock that jumps while its daemon runs can make a commit look older than it is.
@@ -274,6 +275,19 @@ impl Truth {
                     || self.has_passed(attempt.begun_at, self.retention);
                 require!(self, old, Answers, "host {asker} heard too soon that {txn} is forgotten");
             }
+        }
+    }
+
+    /// An answer never changes, not even a reader's.
+    fn judge_lasting_answer(&mut self, txn: TxnId, outcome: Outcome, asker: HostId) {
+        let attempt = self.attempt(txn);
+        match outcome {
+            Outcome::Committed => attempt.affirmed = Some(asker),
+            Outcome::Aborted => attempt.denied = Some(asker),
+            Outcome::Undecided | Outcome::Forgotten => {}
+        }
+        if let Some((one, other)) = attempt.affirmed.zip(attempt.denied) {
+            require!(self, false, Answers, "{txn} took effect for host {one}, and not for {other}");
         }
     }
 

@@ -33,6 +33,8 @@ pub struct Fork {
     hearers: BTreeMap<(TxnId, bool), Hearer>,
     /// Those of late calls, which no owner is shown. Either history may have made them in vain.
     pub(super) late_accesses: Vec<AccessId>,
+    /// The ids that were issued after the snapshot, and that an owner has come to know in the first history.
+    disclosed: BTreeSet<TxnId>,
     /// Each time that a server heard of a commit, or of an abort after its promise, and which it was.
     pub(super) ends: BTreeMap<(TxnId, HostId, Service), Vec<(Instant, bool)>>,
 }
@@ -78,8 +80,12 @@ impl Truth {
         let ids =
             BTreeSet::from_iter(self.attempts.keys().copied().filter(|&it| self.has_two_lives(it)));
         let rename = |txn| if ids.contains(&txn) { first_life(txn) } else { txn };
+        let mut disclosed = BTreeSet::new();
         for &txn in &ids {
             let mut first = self.attempts.remove(&txn).expect("it was listed");
+            if first.is_disclosed && !snapshot.attempts.get(&txn).is_some_and(|it| it.is_owned) {
+                disclosed.insert(txn);
+            }
             let mut second = snapshot.attempts.get(&txn).cloned().unwrap_or_else(|| {
                 let mut vacant = Attempt::default();
                 vacant.released_at = Some(self.now);
@@ -91,10 +97,17 @@ impl Truth {
         }
         self.handlers.rename(rename);
         let fork = self.fork.as_mut().expect("a snapshot was taken");
-        fork.reverted_at = Some(self.instant);
+        (fork.reverted_at, fork.disclosed) = (Some(self.instant), disclosed);
         fork.last_term = Some(ids.iter().map(|txn| txn.term).max().unwrap_or(0));
         self.redeemed
             .retain(|token, host| *host != fork.host || snapshot.redeemed.contains_key(token));
+    }
+
+    /// An owner has had an answer that lets it know its id. No two owners ever know the same one.
+    pub fn disclose(&mut self, txn: TxnId) {
+        self.attempt(txn).is_disclosed = true;
+        let is_known = self.fork.as_ref().is_some_and(|fork| fork.disclosed.contains(&txn));
+        require!(self, !is_known, Answers, "two owners have been shown the id {txn}");
     }
 
     pub fn close_fork(&mut self) {

@@ -120,7 +120,10 @@ impl World {
         daemon.sessions.insert(session, id);
         let run = daemon.run;
         process.socket = Some(Socket { run, session, last_request_at: now, last_notice_at: now });
-        self.pass_up(id, Input::Request(session, Hello { version: VERSION }.into()));
+        self.pass_up(
+            id,
+            Input::Request(session, Hello { version: VERSION, hides_ids: Some(true) }.into()),
+        );
     }
 
     pub(super) fn notify(&mut self, machine: MachineId, session: SessionId, notice: Notice) {

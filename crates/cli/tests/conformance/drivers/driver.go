@@ -36,7 +36,7 @@ func resolve(id string) (string, error) {
 		err = json.NewDecoder(response.Body).Decode(&known)
 		response.Body.Close()
 		if known.Outcome != "undecided" {
-			return known.Outcome, err
+			return map[string]string{"took_effect": "committed", "no_effect": "aborted"}[known.Outcome], err
 		}
 	}
 }

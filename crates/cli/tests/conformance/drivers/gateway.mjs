@@ -33,7 +33,7 @@ async function obey(command, ...words) {
     case "resolve":
       for (; ; await sleep(10)) {
         const { outcome } = await request(`outcomes/${words[0]}`);
-        if (outcome !== "undecided") return outcome;
+        if (outcome !== "undecided") return { took_effect: "committed", no_effect: "aborted" }[outcome];
       }
     case "take-over":
       return void (owned = new Txn(await request("take-over", { token: words[0] })));

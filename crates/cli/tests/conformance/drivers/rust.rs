@@ -28,7 +28,7 @@ async fn obey(host: &Host, txn: &mut Option<Transaction>, line: &str) -> Result<
     match line.split(' ').collect::<Vec<_>>()[..] {
         ["begin", ms] => {
             let host = host.with_timeout(Duration::from_millis(ms.parse().unwrap()));
-            return Ok(txn.insert(host.begin().await?).id().to_string());
+            return Ok(txn.insert(host.begin().await?).proved_id().await?.to_string());
         }
         ["call", at, service, payload] => {
             let request = HEXLOWER.decode(payload.as_bytes()).unwrap();

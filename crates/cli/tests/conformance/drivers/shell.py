@@ -60,7 +60,7 @@ def perform(shell: Shell, line: str) -> str:
         case ["resolve", txn]:
             while (answer := shell.ask(f"outcome {txn}")) == "undecided":
                 time.sleep(0.01)
-            result = answer.removesuffix("_or_read_only")
+            result = {"took_effect": "committed", "no_effect": "aborted"}.get(answer, answer)
         case _:
             answer, result = shell.ask(line), ""
             assert answer.startswith(("committed", "aborted")) or error_in(answer), answer

@@ -440,6 +440,7 @@ impl Branch {
         note_abort(cx, txn, abort);
         shared.events.push_back(Event::Aborted { txn, age: self.age, abort: abort.clone() });
         match std::mem::replace(owner, Owner::Gone) {
+            Owner::Beginning { session, tag } => owner::refuse(cx, session, tag, abort.clone()),
             Owner::Working(session) => drop(shared.aborted.insert(txn, (session, abort.clone()))),
             Owner::Waiting { session, tag } if is_forced => {
                 owner::refuse(cx, session, tag, abort.clone())

@@ -1,7 +1,10 @@
 //! The decision, and the outcome.
 //!
 //! The root forces one record, which names the ballots that count and holds their redo. A transaction that only
-//! read has nothing to force, so its decision need only be proved. Either way no lock goes before that.
+//! read has nothing to force, so its end need only be proved. Either way no lock goes before that.
+//!
+//! The log names only the commits that take effect, and all of those are forced. So to whoever asks later, a reader
+//! is the same as an abort, and no loss of power can change that answer.
 //!
 //! Nobody acknowledges the outcome, since whoever misses it will ask.
 
@@ -11,18 +14,31 @@ use amalgam_wire::{
     Abort, HostId, Outcome, Reason, Vote,
     local::Begun,
     peer::{Commit, Finish, Heard},
-    record::{Decided, Part},
+    record::{Decided, Part, Pledge},
 };
 
 use super::{Branch, Role, State, abort::Word, returns::forgotten_call};
 use crate::{
     Time,
     context::Context,
+    replica::Ticket,
     txn::{Shared, already_ended, digest_of, participants::Ending},
 };
 
 /// Delayed servers only clean up, so they do not wait for ever on a host that is down.
 const LINGERING_TIME: Duration = Duration::from_secs(2);
+
+/// What a root that has decided to commit waits for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Decision {
+    /// The force of the record that says so.
+    Logged(Ticket),
+    /// It only read, but the host's news must be forced: whoever overwrites what it has read must get that news, even
+    /// after a loss of power.
+    Forced(Ticket),
+    /// It only read, so a proof is enough.
+    Proved(Ticket),
+}
 
 impl Branch {
     /// Goes as far as the answers, proofs and forces so far allow.
@@ -32,20 +48,16 @@ impl Branch {
         match self.state {
             State::Preparing => self.conclude_round(cx, shared),
             State::Stopped(_) => self.advance_abort(cx, shared),
-            State::Deciding(force) if force <= cx.replicas.forced() => {
-                // The decision may have reached the log only in a later term, where it is void.
-                if cx.replicas.own_ledger().outcome(self.txn) == Outcome::Committed {
-                    return self.commit_at_root(cx);
-                }
-                cx.out.count("decisions_too_late");
-                let abort = Abort::new(
-                    Reason::Failure,
-                    "its birth host lost the lead of its group while deciding",
-                );
-                self.announce(cx, shared, &abort, true);
-                self.abort(cx, shared, abort, Word::Forced);
+            State::Deciding(Decision::Logged(force)) if force <= cx.replicas.forced() => {
+                let is_in_time = cx.replicas.own_ledger().outcome(self.txn) == Outcome::Committed;
+                self.conclude(cx, shared, is_in_time);
             }
-            State::Deciding(proof) if self.is_proof_enough && shared.proofs.is_proved(proof) => {
+            State::Deciding(Decision::Forced(force) | Decision::Proved(force))
+                if force <= cx.replicas.forced() =>
+            {
+                self.conclude(cx, shared, cx.replicas.own_ledger().term() == self.txn.term)
+            }
+            State::Deciding(Decision::Proved(proof)) if shared.proofs.is_proved(proof) => {
                 self.commit_at_root(cx)
             }
             _ => {}
@@ -65,28 +77,44 @@ impl Branch {
         let strongest = self.participants.strongest().max(self.ballots.strongest());
         let has_changed =
             strongest > if planted!("volatile-unlogged") { Vote::Volatile } else { Vote::ReadOnly };
-        let needs_force = has_changed
+        let takes_effect = has_changed
             || self.ballots.has_one_phase_server()
-            || self.chain.next.is_some() && !planted!("checkpoint-unlogged")
-            // Whoever overwrites what it has read must get its news, even after a loss of power.
-            || self.has_called() && !cx.news.is_forced(&cx.replicas);
-        cx.replicas.write(Decided { txn, parts: self.ballots.take_parts(txn) }.into());
-        self.is_proof_enough = !needs_force;
-        let ticket = if needs_force {
-            shared.proofs.force(cx, txn)
+            || self.chain.next.is_some() && !planted!("checkpoint-unlogged");
+        let digest = digest_of("end", (txn, cx.now.0));
+        if takes_effect || planted!("reader-is-logged") {
+            let receipt = self.receipt.filter(|_| !planted!("receipt-unlogged"));
+            cx.replicas.write(Decided { txn, parts: self.ballots.take_parts(txn), receipt }.into());
+        }
+        let decision = if takes_effect {
+            Decision::Logged(shared.proofs.force(cx, txn))
+        } else if self.has_called() && !cx.news.is_forced(&cx.replicas) {
+            cx.replicas.write(Pledge { checksum: digest }.into());
+            Decision::Forced(shared.proofs.force(cx, txn))
         } else {
-            let ticket = shared.proofs.pledge(cx, digest_of("end", (txn, cx.now.0)));
+            let ticket = shared.proofs.pledge(cx, digest);
             shared.proofs.await_proof(ticket, txn);
-            ticket
+            Decision::Proved(ticket)
         };
-        self.enter(cx.now, State::Deciding(ticket));
-        let is_done = match needs_force {
-            true => planted!("ack-before-force"),
-            false => !cx.replicas.has_guardians() || planted!("reader-unconfirmed"),
+        self.enter(cx.now, State::Deciding(decision));
+        let is_done = match decision {
+            Decision::Logged(_) | Decision::Forced(_) => planted!("ack-before-force"),
+            Decision::Proved(_) => !cx.replicas.has_guardians() || planted!("reader-unconfirmed"),
         };
         if is_done {
             self.commit_at_root(cx);
         }
+    }
+
+    /// The decision is forced. But it may have reached the log only in a later term, where it is void.
+    fn conclude(&mut self, cx: &mut Context, shared: &mut Shared, is_in_time: bool) {
+        if is_in_time {
+            return self.commit_at_root(cx);
+        }
+        cx.out.count("decisions_too_late");
+        let abort =
+            Abort::new(Reason::Failure, "its birth host lost the lead of its group while deciding");
+        self.announce(cx, shared, &abort, true);
+        self.abort(cx, shared, abort, Word::Forced);
     }
 
     fn commit_at_root(&mut self, cx: &mut Context) {
@@ -98,7 +126,12 @@ impl Branch {
         match self.chain.next {
             Some(next) => {
                 cx.out.count("heirs");
-                owner.tell(cx, |tag| Begun { tag, txn: next.txn, age: self.age, timeout_ms: None });
+                owner.tell(cx, |tag| Begun {
+                    tag,
+                    txn: next.txn,
+                    age: self.age,
+                    ..Begun::default()
+                });
             }
             None => owner.tell_outcome(cx, Outcome::Committed, None),
         }
@@ -223,9 +256,9 @@ impl Branch {
     }
 
     /// Needs no force: it comes before whatever depends on it in the same log, and if it is lost the
-    /// host asks again. At the root, the decision has already said it.
+    /// host asks again. At the root, a logged decision has already said it.
     pub(super) fn log_end(&mut self, cx: &mut Context, committed: bool) {
-        if !self.is_deciding() {
+        if !matches!(self.state, State::Deciding(Decision::Logged(_))) {
             self.records.log_end(cx, self.txn, committed);
         }
     }

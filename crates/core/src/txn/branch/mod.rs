@@ -24,6 +24,7 @@ mod calls;
 mod chain;
 mod commit;
 mod confirm;
+mod identity;
 mod observed;
 mod returns;
 mod timing;
@@ -42,11 +43,11 @@ use amalgam_wire::{
     peer::{self, HostTerm},
 };
 
-pub(super) use self::calls::Target;
 use self::{
-    abort::Stop, chain::Chain, observed::Observed, returns::Unproved, timing::Timing,
-    watch::Inquiry,
+    abort::Stop, chain::Chain, commit::Decision, observed::Observed, returns::Unproved,
+    timing::Timing, watch::Inquiry,
 };
+pub(super) use self::{calls::Target, identity::RECEIPTS_SINCE};
 use super::{
     accounts::Accounts, ballots::Ballots, call::Calls, held::Invocation, owner::Owner,
     participants::Participants, records::Records,
@@ -73,6 +74,8 @@ pub(super) struct Branch {
     /// It is kept when the owner has had its answer, or has handed the transaction over.
     last_owner: Option<SessionId>,
     state: State,
+    /// At the root: the [receipt](identity) of its owner's latest call.
+    receipt: Option<u64>,
     deadline: Time,
     arrived_at: Time,
     /// When it last made progress.
@@ -87,8 +90,6 @@ pub(super) struct Branch {
     is_late: bool,
     /// It has sent a vote.
     is_bound: bool,
-    /// It has changed nothing, so its decision need not outlive a loss of power.
-    is_proof_enough: bool,
     /// What its servers have read under their locks may have left this branch.
     is_relied_on: bool,
 
@@ -132,8 +133,8 @@ enum State {
     Preparing,
     /// It has failed here, and runs no handlers. It may still have committed, if it is bound.
     Stopped(Box<Stop>),
-    /// The root has proposed to commit, and waits for this force or proof. From here on only the log decides.
-    Deciding(Ticket),
+    /// The root has proposed to commit, and waits for a force or a proof. From here on only the log decides.
+    Deciding(Decision),
     /// It is kept for delayed servers, until everyone has heard.
     Committed,
     /// With the abort, unless it committed.
@@ -201,6 +202,7 @@ impl Branch {
             role,
             last_owner,
             state: State::Working,
+            receipt: None,
             deadline,
             arrived_at: now,
             moved_at: now,
@@ -209,7 +211,6 @@ impl Branch {
             is_distant: false,
             is_late: false,
             is_bound: false,
-            is_proof_enough: false,
             is_relied_on: false,
             calls: Calls::default(),
             accounts: Accounts::default(),

@@ -33,6 +33,8 @@ pub(super) enum Unproved {
     /// For the owner it also waits until all calls are accounted for.
     Reply(Caller, CallResult),
     Call(HostId, Box<peer::Call>),
+    /// The answer to a request to begin.
+    Begin,
     /// The root's first round of Prepare.
     Round,
 }
@@ -393,6 +395,7 @@ impl Branch {
             match self.unproved.remove(at).expect("it was just seen").1 {
                 Unproved::Reply(caller, result) => self.show(cx, shared, caller, result),
                 Unproved::Call(host, call) => cx.send(host, *call),
+                Unproved::Begin => self.show_id(cx),
                 Unproved::Round => self.start_first_round(cx, shared),
             }
         }
@@ -414,7 +417,7 @@ impl Branch {
         match caller.reserve(cx, &result) {
             Err(abort) => self.fail_call(cx, shared, caller, abort),
             Ok(()) if caller == Caller::Root => self.collect_votes(cx, shared),
-            Ok(()) => caller.answer(cx, result),
+            Ok(()) => caller.answer_with_receipt(cx, result, self.receipt),
         }
     }
 }

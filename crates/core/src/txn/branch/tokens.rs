@@ -54,7 +54,10 @@ impl Branch {
             Presented::Never => {
                 cx.out.count("tokens_unused");
                 let answer = Answer::Rejected("nobody redeemed the token".into());
-                self.close_token(cx, shared, call.stamp, answer.into());
+                // Nothing has been logged for it so far, and an owner is told nothing without a proof.
+                if self.untrack(cx, shared, call.stamp.sequence, |_| true).is_some() {
+                    self.answer_for_host(cx, shared, call.caller, answer.into());
+                }
             }
             Presented::WithoutReceipt => {}
             _ if recall.has_receipt || planted!("no-receipt") => {

@@ -1,0 +1,57 @@
+//! What lets an owner ask later what became of its transaction, although its machine may be rolled back.
+//!
+//! **The id.** A machine that is rolled back gives the same ids out again. But only one history can have an entry
+//! proved that follows the snapshot. So an owner learns its id only once a later entry of its root is proved. Every
+//! reply waits for such a proof anyway, and the SDKs hide the id until the first. For any other owner, `Begun` waits.
+//!
+//! **The receipt.** A snapshot from the middle of a transaction leaves one id to two histories, which may ask to
+//! commit different calls. So each of an owner's calls draws one more number from the sequence of ids, and its reply
+//! shows that number. The decision marks the latest one as committed, beside the id. An owner whose id has committed
+//! but whose receipt has not knows that the commit is the other history's.
+
+use amalgam_wire::local::Begun;
+
+use super::{Branch, Unproved};
+use crate::{
+    SessionId,
+    context::Context,
+    txn::{Shared, digest_of, owner::Owner},
+};
+
+/// The protocol from which all replicas understand a decision's receipt.
+pub(in crate::txn) const RECEIPTS_SINCE: u32 = 12;
+
+impl Branch {
+    /// Answers the request to begin, once the id is proved.
+    pub fn prove_id(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        session: SessionId,
+        tag: u64,
+    ) {
+        cx.out.count("begins_proved");
+        self.set_owner(Owner::Beginning { session, tag });
+        // With the time, two histories cannot make the same pledge.
+        self.pledge = shared.proofs.pledge(cx, digest_of("begin", (self.txn, cx.now.0)));
+        self.after_proof(cx, shared, Unproved::Begin);
+    }
+
+    pub(super) fn show_id(&mut self, cx: &mut Context) {
+        if let Some(&Owner::Beginning { session, tag }) = self.owner() {
+            self.set_owner(Owner::Working(session));
+            cx.notify(session, self.begun(tag));
+        }
+    }
+
+    /// What its owner is told as it begins it, or takes it over.
+    pub fn begun(&self, tag: u64) -> Begun {
+        Begun { tag, txn: self.txn, age: self.age, timeout_ms: None, receipt: self.receipt }
+    }
+
+    /// The owner is about to make a call. The number must be drawn before that call's proof, so that no other
+    /// history can commit with it.
+    pub fn set_receipt(&mut self, receipt: u64) {
+        self.receipt = Some(receipt);
+    }
+}
