@@ -1,14 +1,15 @@
+# mypy: allow-untyped-defs, allow-untyped-calls, no-check-untyped-defs
 """An owner is given no id, and no commit, that may be those of another history of its machine."""
 
 import asyncio
 
 import pytest
+from mock_daemon import daemon_for
 
 from amalgam import AsyncHost, Failure, OutcomeUnknown, TxnId
 from amalgam._id import id_to_wire
 from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
-from mock_daemon import daemon_for
 
 ID = TxnId(0, 1, 1)
 

@@ -80,8 +80,8 @@ public final class AmalgamTransaction implements Transaction {
   }
 
   /**
-   * Its name in the whole cluster, such as {@code 3.1.207}. Before its first call has returned, this
-   * waits for a round trip, since a machine that was rolled back gives ids out again. If that
+   * Its name in the whole cluster, such as {@code 3.1.207}. Before its first call has returned,
+   * this waits for a round trip, since a machine that was rolled back gives ids out again. If that
    * fails, the transaction cannot commit, and this is an id that has had no effect.
    */
   public String id() {

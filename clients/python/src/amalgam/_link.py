@@ -123,7 +123,7 @@ class Link(asyncio.Protocol):
         self.server_name = ""
         #: Whether its server has kept committed changes in memory only, or was about to.
         self.has_voted_volatile = False
-        #: Whether an owner has had to block its event loop for an id. Later ones wait as they begin.
+        #: Whether an owner has blocked its event loop for an id. Later ones wait as they begin.
         self.needs_ids_early = False
         #: Clear while too much waits to be written.
         self.has_room = asyncio.Event()

@@ -94,7 +94,7 @@ async fn census(owners: u64, keys: usize, think_ms: u64) -> BTreeMap<String, Vec
                     }
                     if let Err(error) = txn.call(key as u32 % 5, "noted", key.to_string()).await {
                         let heard = (Instant::now(), error.reason().unwrap());
-                        truth.lock().unwrap().aborts.insert(txn.id(), heard);
+                        truth.lock().unwrap().aborts.insert(txn.unproved_id(), heard);
                         return Err(error);
                     }
                 }

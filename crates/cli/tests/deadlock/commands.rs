@@ -15,7 +15,7 @@ async fn waits_are_followed_across_hosts() {
     yard.block(b, "4 north read x").await;
     yard.block(c, "3 south write \"y\"").await;
     yard.block(d, "3 south read \"y\"").await;
-    let [a, b, c, d] = txns.each_ref().map(|txn| txn.id().to_string());
+    let [a, b, c, d] = txns.each_ref().map(|txn| txn.unproved_id().to_string());
 
     let from_c = format!(
         "{c} waits at host 3, south, \"\\\"y\\\"\" for {b}\n{b} waits at host 4, north, \"x\" for {a}\n"

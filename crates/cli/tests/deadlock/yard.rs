@@ -134,7 +134,7 @@ pub async fn cycle_of(pending: Pending) -> Vec<(TxnId, String)> {
 }
 
 pub fn at(txn: &Transaction, place: &str) -> (TxnId, String) {
-    (txn.id(), place.to_owned())
+    (txn.unproved_id(), place.to_owned())
 }
 
 /// The call gets its lock, and the transaction commits.

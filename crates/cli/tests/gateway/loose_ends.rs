@@ -104,7 +104,9 @@ async fn a_reader_that_has_committed_is_not_called_aborted_by_the_next_gateway()
     owner.ok("call", cells("get a")).await;
     owner.commit().await;
     let next = Gateway::start(&fleet, 0, &[]).await;
-    next.handle(&owner.opened).commit().await;
+    assert_eq!(next.handle(&owner.opened).fails("commit", json!({})).await, "409 unchanged");
+    let outcome = format!("/v1/outcomes/{}", owner.opened["id"].as_str().unwrap());
+    assert_eq!(next.get(&outcome).await["outcome"], "no_effect");
 }
 
 #[tokio::test]

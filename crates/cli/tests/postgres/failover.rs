@@ -628,7 +628,7 @@ async fn the_commits_of_the_first_version_are_finished_and_not_missed() {
         [(0, "clerk", true), (1, "tenant", true), (2, "clerk", false), (3, "clerk", true)]
     {
         let mut txn = fleet.begin().await;
-        let gid = format!("amalgam:{identity}:0:{cell}:db@3:{}", txn.id());
+        let gid = format!("amalgam:{identity}:0:{cell}:db@3:{}", txn.unproved_id());
         let prepare =
             format!("BEGIN; SET LOCAL ROLE {role}; {}; PREPARE TRANSACTION '{gid}'", bump(cell));
         session.batch_execute(&prepare).await.unwrap();

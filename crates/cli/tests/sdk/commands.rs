@@ -71,7 +71,7 @@ async fn the_shell_runs_a_script_up_to_its_first_failure() {
     };
     assert!(output.status.success());
     let id = begun.strip_prefix("begun 3.").unwrap();
-    assert_eq!(text(&run(&format!("outcome 3.{id}\nservices")).await), "committed\ninventory\n");
+    assert_eq!(text(&run(&format!("outcome 3.{id}\nservices")).await), "took_effect\ninventory\n");
 
     let output =
         run("begin\ncall 2 inventory add tea 8\ncall 1 inventory take tea 8\ncommit").await;

@@ -169,7 +169,7 @@ async fn a_commit_whose_redo_only_its_birth_group_has_outlives_the_participant()
         fleet.settle().await;
 
         let mut txn = fleet.hosts[BIRTH as usize].begin().await.unwrap();
-        let (id, write) = (txn.id(), stage.wire.hold("Write"));
+        let (id, write) = (txn.unproved_id(), stage.wire.hold("Write"));
         let hang_disks = async {
             let write = write.await;
             let hung = fleet.cluster.apply(Fault::SlowDisk(Duration::from_secs(30)), &group);

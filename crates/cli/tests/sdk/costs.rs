@@ -94,24 +94,24 @@ async fn servers_that_do_not_vote_cost_a_force_only_if_they_must_hear_the_outcom
         Probe::default().start(&fleet, 1, name, style).await;
         costs.push(cost(&fleet, &[(1, name, "")]).await);
     }
-    // The root logs the call and the decision, with a checksum if that is not forced.
+    // The root logs the call and the decision, or a checksum in its place if nothing is forced.
     // The other logs its return, and the end if the server must hear that.
     // An immediate server hears with a Prepare, which the root logs too, as the other does its answer.
     // The root forces an outcome that the other host may have to ask for.
     let told = [(2, 1), (2, 0)];
-    assert_eq!(costs, [[(3, 0), (1, 0)], [(4, 0), (2, 0)], told, told]);
+    assert_eq!(costs, [[(2, 0), (1, 0)], [(3, 0), (2, 0)], told, told]);
 }
 
 #[tokio::test]
 async fn with_two_phase_commit_only_changes_cost_forces() {
     let costs = costs_of_stores(Durability::with_two_phase_commit).await;
-    assert_eq!(costs, [[(6, 0), (3, 0)], [(3, 1), (3, 1)], [(3, 1), (0, 0)], [(3, 1), (4, 1)]]);
+    assert_eq!(costs, [[(5, 0), (3, 0)], [(3, 1), (3, 1)], [(3, 1), (0, 0)], [(3, 1), (4, 1)]]);
 }
 
 #[tokio::test]
 async fn with_the_coordinator_log_only_the_decision_is_forced() {
     let costs = costs_of_stores(Options::from).await;
-    assert_eq!(costs, [[(5, 0), (3, 0)], [(2, 1), (2, 0)], [(3, 1), (0, 0)], [(2, 1), (3, 0)]]);
+    assert_eq!(costs, [[(4, 0), (3, 0)], [(2, 1), (2, 0)], [(3, 1), (0, 0)], [(2, 1), (3, 0)]]);
 }
 
 /// The costs above leave out transactions with a late proof, so this shows that those are the exception. A host calls a

@@ -322,7 +322,7 @@ async fn crash_at_every_step_of_a_checkpoint(path: Path) {
             let held = loop {
                 let sku = &skus[added % skus.len()];
                 let mut txn = stage.fleet.hosts[0].begin().await.unwrap();
-                let id = txn.id();
+                let id = txn.unproved_id();
                 let add = async {
                     txn.call(SOURCE, "inventory", format!("add {sku} 1")).await?;
                     txn.commit().await

@@ -104,7 +104,7 @@ async fn an_operators_abort_is_still_a_veto_after_the_deadline() {
     let fleet = Fleet::start(&[]).await;
     let timeout = Duration::from_secs(600);
     let txn = fleet.hosts[0].with_timeout(timeout).begin().await.unwrap();
-    let mut abort = amalgam(&["abort", &txn.id().to_string(), "--socket"]);
+    let mut abort = amalgam(&["abort", &txn.unproved_id().to_string(), "--socket"]);
     assert!(abort.arg(fleet.cluster.socket(0)).output().await.unwrap().status.success());
     tokio::time::pause();
     tokio::time::advance(2 * timeout).await;

@@ -58,7 +58,7 @@ async fn a_server_gets_its_own_records_back_even_from_an_empty_disk() {
     assert_eq!([old.write(None, "garbage"), old.write(None, "plain")], [Ok(0), Ok(1)]);
     let [mut kept, mut lost] =
         [fleet.hosts[0].begin().await.unwrap(), fleet.hosts[0].begin().await.unwrap()];
-    let id = kept.id();
+    let id = kept.unproved_id();
     lost.call(1, "scribe", "lost").await.unwrap();
     kept.call(1, "scribe", "kept").await.unwrap();
     kept.commit().await.unwrap();

@@ -84,8 +84,8 @@ async fn a_cycle_that_a_stranger_reports_kills_nobody() {
     let mut lie = |waiter: TxnId, age, holder| {
         waits.begin(Duration::ZERO, waiter, age, "a lie".into(), Blockers::All(vec![holder]));
     };
-    lie(one.id(), one.age(), other.id());
-    lie(other.id(), other.age(), one.id());
+    lie(one.unproved_id(), one.age(), other.unproved_id());
+    lie(other.unproved_id(), other.age(), one.unproved_id());
     while let Some(report) = waits.poll_detector(LIMIT) {
         probe.send(report).unwrap();
     }

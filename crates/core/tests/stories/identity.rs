@@ -162,7 +162,7 @@ fn an_owner_is_not_given_the_commit_of_a_history_that_lacks_its_last_call() {
     assert_eq!(decided(&mut stage, txn), Outcome::Committed, "the story misses the hole");
     stage.pass_ms(5000);
     assert!(stage.ended(store));
-    assert_eq!(stage.scan(other), [true], "the second history's call has committed");
+    assert!(!stage.ended(other), "the second history's call has committed");
     assert_eq!(decided(&mut stage, first), Outcome::Committed);
     assert_eq!(decided(&mut stage, second), Outcome::Aborted);
 }

@@ -123,7 +123,7 @@ fn a_group_of_five_is_reopened_from_three() {
         let mut stage = Stage::with(8, |config| config.placement = Placement::ring(8, 5));
         let txn = commit(&mut stage);
         dead.into_iter().for_each(|host| stage.crash(host));
-        stage.outcome(5, TxnId { sequence: txn.sequence + 1, ..txn });
+        stage.outcome(5, TxnId { sequence: txn.sequence + 100, ..txn });
         let survivors = Vec::from_iter((0..5).filter(|host| !dead.contains(host)));
         let reopening = Reopening::begin(&states(&mut stage, &survivors), true).unwrap();
         let members = reopening.members(|stayers| (6..8).find(|it| !stayers.contains(it))).unwrap();

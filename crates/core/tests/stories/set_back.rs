@@ -188,7 +188,7 @@ fn with_guardians_on_two_branches() -> (Stage, TxnId) {
 #[test]
 fn guardians_on_two_branches_take_over_without_their_ward() {
     let (mut stage, committed) = with_guardians_on_two_branches();
-    let undecided = TxnId { sequence: committed.sequence + 1, ..committed };
+    let undecided = TxnId { sequence: committed.sequence + 100, ..committed };
     let is_decided = (0..10).any(|_| {
         stage.pass_ms(1000);
         stage.outcome(5, undecided) == Outcome::Aborted

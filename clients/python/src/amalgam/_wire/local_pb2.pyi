@@ -142,10 +142,12 @@ class NoticeFrame(_message.Message):
     def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., recalled: _Optional[_Union[Recalled, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("version",)
+    __slots__ = ("version", "hides_ids")
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    HIDES_IDS_FIELD_NUMBER: _ClassVar[int]
     version: int
-    def __init__(self, version: _Optional[int] = ...) -> None: ...
+    hides_ids: bool
+    def __init__(self, version: _Optional[int] = ..., hides_ids: _Optional[bool] = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("host", "hosts", "cluster", "restored_in", "rescued_in")
@@ -188,16 +190,18 @@ class Begin(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ..., has_raced: _Optional[bool] = ..., label: _Optional[str] = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Begun(_message.Message):
-    __slots__ = ("tag", "txn", "age", "timeout_ms")
+    __slots__ = ("tag", "txn", "age", "timeout_ms", "receipt")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
     tag: int
     txn: _txn_pb2.TxnId
     age: int
     timeout_ms: int
-    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+    receipt: int
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., receipt: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("tag", "txn", "host", "service", "payload", "within", "tasks")
@@ -218,12 +222,14 @@ class Call(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., host: _Optional[int] = ..., service: _Optional[str] = ..., payload: _Optional[bytes] = ..., within: _Optional[int] = ..., tasks: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Returned(_message.Message):
-    __slots__ = ("tag", "result")
+    __slots__ = ("tag", "result", "receipt")
     TAG_FIELD_NUMBER: _ClassVar[int]
     RESULT_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
     tag: int
     result: _txn_pb2.CallResult
-    def __init__(self, tag: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ...) -> None: ...
+    receipt: int
+    def __init__(self, tag: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ..., receipt: _Optional[int] = ...) -> None: ...
 
 class AskFirstHost(_message.Message):
     __slots__ = ("tag", "host", "service")

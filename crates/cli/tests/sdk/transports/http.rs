@@ -208,7 +208,7 @@ async fn a_forged_token_is_refused_and_does_not_spoil_the_true_one() {
     let fleet = Fleet::start(&[]).await;
     let accounts = Site::accounts(&fleet, 1).await;
     let (txn, url) = (fleet.hosts[0].begin().await.unwrap(), accounts.at("acme"));
-    let id = txn.id();
+    let id = txn.unproved_id();
     let proxy = move |token: String| {
         let url = url.clone();
         async move {
