@@ -15,7 +15,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With four replicas, the log of a dead host replaces no guardian that dies later](dead-ward-and-dead-guardian.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [A service whose disk is full is restarted at doubling intervals for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | open |
-|  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
@@ -48,7 +47,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`](postgres-orm-read-after-commit-is-refused.md) | open |
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
 |  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | open |
-|  | [If most of a group lose power within a second of a reader's commit, `outcome` says "aborted, or changed nothing"](power-loss-erases-a-readers-commit.md) | open |
 |  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
 |  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | open |
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
@@ -58,7 +56,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
 |  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
-|  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | open |
 |  | [A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort](shared-helper-writes-after-an-abort.md) | open |
 | H21 | [A deadlock through a host whose answers are over 700 ms later than the others' can stand for over 3 s](slow-hosts-delay-their-cycles.md) | open |
 |  | [Python tasks that race, and take over a second between their calls, are vetoed even under `transact`](slow-parts-race-again-in-the-retry.md) | open |
@@ -82,6 +79,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Backups of a much smaller fleet can serve old state](epoch-revived-without-a-census.md) | bound |
 |  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better](false-word-loses-commits.md) | bound |
 |  | [A host that is silent for a second, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | bound |
+|  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | bound |
 |  | [A resource that a Java program registers unchecked can lose a commit without being refused](java-enlisted-resource-is-not-watched.md) | bound |
 |  | [A Java pool serves a table that another client has refilled, or restored alone in MariaDB](java-refilled-table-goes-unnoticed.md) | bound |
 |  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | bound |
@@ -573,6 +571,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a move, a daemon that restarted took its own earlier run for another copy](own-origin-lost-in-a-move.md) | fixed |
 |  | [A Python task that opens a transaction of its own loses a parallel update in the one that started it](own-transaction-hides-a-lost-update.md) | fixed |
 |  | [A Python owner beside its own task, and greenlets, are vetoed even under `transact`](owner-and-child-are-vetoed-for-good.md) | fixed |
+|  | [After a VM rollback and a power loss, an owner can be told that its calls committed when others did](owner-is-told-of-another-historys-calls.md) | fixed |
 |  | [The udev rule waited for a reboot, and probes failed with only IPv6](package-and-container-miss-devices.md) | fixed |
 |  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write.](parallel-calls-lose-an-unlocked-functions-update.md) | fixed |
 |  | [Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object.](parallel-calls-lose-an-unnoticed-update.md) | fixed |
@@ -751,6 +750,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A request that went on, unaware of its abort, committed a write through the PostgreSQL proxy: after 10 s, or on a new connection without a pool](postgres-write-long-after-an-abort.md) | fixed |
 |  | [A writer that turned out to need its whole table was passed by later scans](postgres-writer-queues-twice.md) | fixed |
 |  | [A power loss at NATS loses events that the relay has deleted](power-loss-at-nats-loses-events.md) | fixed |
+|  | [If most of a group lose power within a second of a reader's commit, `outcome` says "aborted, or changed nothing"](power-loss-erases-a-readers-commit.md) | fixed |
 |  | [An owner or a handler that was set back with its machine could be shown a mix](processes-that-are-set-back.md) | fixed |
 |  | [The PostgreSQL adapter refuses a promoted synchronous standby as "ahead of its log", and leaves a confirmed commit prepared there.](promoted-standby-is-called-ahead.md) | fixed |
 |  | [`amalgam postgres` ignored SIGTERM](proxy-ignored-sigterm.md) | fixed |
@@ -885,6 +885,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A reverted ward could stay closed for good, although every host ran](reverted-ward-never-opens.md) | fixed |
 |  | [After a power loss, hosts can open over 5 s late, since they ask a dead host's guardians only once a dial has failed](roll-call-waits-for-a-failed-dial.md) | fixed |
 |  | [Another host's rollback can restart a store, and calls to it fail meanwhile](rollback-elsewhere-restarts-a-store.md) | fixed |
+|  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | fixed |
 |  | [An owner that is rolled back to before its first call is told that its new write has committed, and loses it](rolled-back-owner-is-told-of-anothers-commit.md) | fixed |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](rot-after-the-last-save.md) | fixed |
 |  | [Damage to the promises that three disks had just made stalled their group](rot-in-fresh-promises.md) | fixed |

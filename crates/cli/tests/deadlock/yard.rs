@@ -79,7 +79,7 @@ impl Yard {
     pub async fn block(&self, txn: &Transaction, call: &str) -> Pending {
         let waits = async || {
             let waits = self.json(&["waits"]).await;
-            let id = txn.id().to_string();
+            let id = txn.unproved_id().to_string();
             waits.as_array().unwrap().iter().filter(|wait| wait["waiter"] == id).count()
         };
         let before = waits().await;

@@ -232,6 +232,9 @@ impl Owner {
         if matches!(returned.result.answer, Some(Answer::Reply(_))) {
             cx.truth.disclose(txn);
         }
+        if let Some(sequence) = returned.receipt {
+            cx.truth.note_receipt(TxnId { sequence, ..txn });
+        }
         match returned.result.answer {
             Some(Answer::Aborted(abort)) => {
                 self.hear_abort(&abort, cx);

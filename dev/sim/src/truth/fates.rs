@@ -260,6 +260,7 @@ impl Truth {
         self.judge_lasting_answer(txn, outcome, asker);
         match outcome {
             Outcome::Undecided => {}
+            Outcome::Committed if self.is_only_a_receipt(txn) => {}
             Outcome::Committed => self.note_fate(txn, true, Hearer::Asker(asker)),
             Outcome::Aborted if self.has_two_lives(txn) => {
                 self.note_fate(txn, false, Hearer::Asker(asker))

@@ -35,6 +35,8 @@ pub struct Fork {
     pub(super) late_accesses: Vec<AccessId>,
     /// The ids that were issued after the snapshot, and that an owner has come to know in the first history.
     disclosed: BTreeSet<TxnId>,
+    /// The receipts that owners have been given in either history, as ids.
+    receipts: BTreeSet<TxnId>,
     /// Each time that a server heard of a commit, or of an abort after its promise, and which it was.
     pub(super) ends: BTreeMap<(TxnId, HostId, Service), Vec<(Instant, bool)>>,
 }
@@ -108,6 +110,17 @@ impl Truth {
         self.attempt(txn).is_disclosed = true;
         let is_known = self.fork.as_ref().is_some_and(|fork| fork.disclosed.contains(&txn));
         require!(self, !is_known, Answers, "two owners have been shown the id {txn}");
+    }
+
+    pub fn note_receipt(&mut self, receipt: TxnId) {
+        self.fork.iter_mut().for_each(|fork| _ = fork.receipts.insert(receipt));
+    }
+
+    /// Whether the number is a receipt in one history, and in the other an id that no owner could have known.
+    pub(super) fn is_only_a_receipt(&self, txn: TxnId) -> bool {
+        self.fork.as_ref().is_some_and(|fork| fork.receipts.contains(&txn))
+            && self.has_two_lives(txn)
+            && self.lives_of(txn).iter().all(|life| !self.attempts[life].is_disclosed)
     }
 
     pub fn close_fork(&mut self) {
