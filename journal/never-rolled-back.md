@@ -41,3 +41,12 @@ Scripts that `init` fewer than four replicas need one more flag. Tests that need
 
 ## Tests
 `small_fleets.rs` and `settings.rs` in the daemon's tests. `scripts/test-upgrades` rolls a busy fleet of three replicas from 0.3.0, back, and forward again.
+
+A wrong guess in the last of those: that the `amalgam fleet` of 0.3.0 could still talk to an upgraded host. It marks its orders with protocol 10, as 0.2.0 does, so a new daemon refuses them and names the release to use.
+
+## Outside reproducers that needed the upgrade step
+| case | its copy differs in |
+| --- | --- |
+| a second daemon steals the socket; a lost standby locks out a single replica | `init --replicas 1` also gets `--set machines_are_never_rolled_back=true` |
+| restored stores wait for a removed host (three and two replicas) | 0.3.0 makes the cluster, `fleet set` gives the word, and the hosts restart with this release |
+| five replicas lose their majority unalerted | 0.3.0 makes the cluster |

@@ -21,7 +21,12 @@ impl Fleet {
 
     /// Whether a host may still start a release that knows only that version.
     pub fn can_go_back(&self) -> bool {
-        self.cluster.required_protocol() == self.protocol()
+        self.can_roll() && self.cluster.required_protocol() == self.protocol()
+    }
+
+    /// Whether hosts of the previous release and of this one can share the fleet.
+    pub fn can_roll(&self) -> bool {
+        self.cluster.can_roll()
     }
 
     /// The hosts whose releases know a later version than this.

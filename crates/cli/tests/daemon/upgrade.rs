@@ -103,6 +103,7 @@ fn a_fleet_that_was_never_finalized_stays_untouched_until_all_hosts_run_this_rel
     cluster.wait_ready(LIMIT).unwrap();
     assert_eq!([0, 1, 2, 3].map(|host| cluster.balance(host)), [1; 4]);
     assert_eq!(cluster.during(Fault::Kill, &[0], || format_of(&cluster, 0)), Some(11));
+    refused(cluster.directory(), "upgrade", "no host can go back");
 }
 
 #[test]

@@ -25,7 +25,7 @@ impl Cluster {
     }
 
     /// Whether the fleet is known to use a version that this build can speak.
-    pub(crate) fn can_roll(&self) -> bool {
+    pub fn can_roll(&self) -> bool {
         self.recorded_protocol(false) >= PEER_VERSION_MIN
     }
 

@@ -86,7 +86,10 @@ impl Links {
     pub(super) fn on_order(&mut self, id: ConnectionId, order: Order) {
         match self.versions.admit(order.version()) {
             Ok(()) => self.mail.push(Mail::Order(id, order)),
-            Err(why) => self.answer(id, &Answer { refusal: Some(why), ..Answer::default() }),
+            Err(why) => {
+                let refusal = Some(format!("{why}; use this host's release of `amalgam`"));
+                self.answer(id, &Answer { refusal, ..Answer::default() });
+            }
         }
     }
 

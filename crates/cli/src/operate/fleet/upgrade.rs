@@ -17,8 +17,14 @@ pub(super) fn go_ahead(fleet: &Fleet, without: &[HostId]) -> Result<Effect> {
                  go back. Once all run it, `amalgam fleet upgrade --finalize` ends that.",
                 hosts(upgraded)
             ),
-            false => "Finalizing has begun, so no host can go back. Run `amalgam fleet upgrade --finalize` again.".into(),
+            false => "The upgrade is unfinished, and no host can go back. Run `amalgam fleet upgrade --finalize`.".into(),
         }));
+    } else if awaited.is_empty() && !fleet.can_roll() {
+        return Ok(not_done(
+            "The last upgrade was never finalized, so hosts cannot go to this release one by one. Run \
+             `amalgam fleet upgrade --finalize` of release 0.3.0 first."
+                .into(),
+        ));
     } else if awaited.is_empty() {
         return Ok(done(
             "No host that runs this version waits for another. `amalgam fleet show --wait` returns \

@@ -202,13 +202,17 @@ fn a_busy_fleet_of_three_replicas_asks_for_the_word_on_rollbacks_and_then_rolls(
         await_refusal();
         this.expect(directory, "fleet set machines_are_never_rolled_back=true --dir .", true, "");
         settle();
-        previous.expect(directory, "fleet show --wait --timeout 60 --dir .", true, "");
-        for (release, hosts) in [(&this, &ALL[..4]), (&previous, &ALL[..4]), (&this, &ALL)] {
+        let roll = |release: &Release, hosts: &[HostId]| {
             for &host in hosts {
                 restart(release, host);
                 settle();
             }
-        }
+        };
+        roll(&this, &ALL[..4]);
+        previous.expect(directory, "fleet show --dir .", false, "use this host's release");
+        roll(&previous, &ALL[..4]);
+        previous.expect(directory, "fleet show --wait --timeout 60 --dir .", true, "");
+        roll(&this, &ALL);
         this.expect(directory, FINALIZE, true, "");
         cluster.during(Fault::Kill, &ALL, || ());
         settle();
