@@ -92,12 +92,12 @@ fn a_series_on_three_machines_checks_each_build_between_two_bare_runs() {
         rows[1..].iter().all(|row| row.contains(&"all")) && rows[2].contains(&"clean"),
         "{table}"
     );
-    let report = fs::read(directory.path().join("0/out/1-two.json")).unwrap();
+    let report = fs::read(directory.path().join("0/out/1-three.json")).unwrap();
     let report: Value = serde_json::from_slice(&report).unwrap();
     let due = amalgam_lab::workload::Workload::new(3, 3, 90.0, 2.0, 1).transactions().count();
     assert_eq!(
         (&report["verdict"]["commits"], &report["facts"]["replicas"]),
-        (&due.into(), &2.into())
+        (&due.into(), &3.into())
     );
 }
 
