@@ -59,7 +59,7 @@ These were found after the last fixes, so all are open. The tests of the fence a
 
 ## The independent checks before it
 Three checks of `d64862be` found 18 bugs: seven in the clients, eight in the operator's tools and three in the core. Three more attacked the fixes of those, for 6 to 21 minutes each, and found 12 more, of which the fixes had caused nine.
-Each is fixed or a known issue. [A leader's making way](bugs/ward-that-made-way-deposes-every-successor.md) and [one rule for PostgreSQL's rows](bugs/parallel-tasks-race-between-their-calls.md#in-postgresql) were undone.
+Each is fixed or a known issue. [A leader's making way](bugs/ward-that-made-way-deposes-every-successor.md) and [one rule for PostgreSQL's rows](bugs/parallel-tasks-race-between-their-calls.md) were undone.
 Nobody has attacked the repairs that followed: Rust's retry in `d8d452d8`, and the last ones of PostgreSQL, Python, Java and failover.
 
 ### Leads that nobody has followed

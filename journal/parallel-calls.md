@@ -1,5 +1,7 @@
 # Keeping a transaction's parallel calls serializable
 
+What happens between calls is now settled by [the rule for flows](flows.md).
+
 Locks belong to the transaction, so they do not keep its own calls apart. The first fix vetoed a write to a key that another call had changed since this one last read it. Independent checks then found one hole after another: a second read, a `size`, the call's own `append`, and any rule across two keys. It needed a rule that says what is right, in place of a list of what is wrong.
 
 ## The options

@@ -9,7 +9,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | --- | --- | --- |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
-|  | [Parallel calls of one transaction that pass a daemon of 0.2.0 can each read what the other then writes](calls-through-an-old-daemon-are-not-ordered.md) | open |
 |  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [With four replicas, the log of a dead host replaces no guardian that dies later](dead-ward-and-dead-guardian.md) | open |
@@ -24,14 +23,12 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After an abort, a Java transaction that is in MariaDB's `SLEEP()` can keep its rows for 2 s](java-sleeping-statement-is-ended-late.md) | open |
 |  | [A Java cycle lasts until a deadline if it passes through a resource that is registered unchecked](java-waits-outside-the-pools-are-not-seen.md) | open |
 |  | [A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when MariaDB does not say who holds its lock or after a plain `suspend`](java-waits-that-mariadb-hides.md) | open |
-|  | [Parallel parts of a blocking Python owner can lose an update if each reads through a job of a thread pool](job-that-reads-through-a-job-loses-an-update.md) | open |
 | H9 | [A deadlock of tens of thousands of waits can be broken late, above all on hosts with only part of a core](knots-on-starved-hosts.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
 | S5 | [Hostile servers of several users can delay the breaking of a deadlock among their own callers, if an honest server has very many waits in it, or the hosts are overloaded](liars-of-many-users-can-shield-a-cycle.md) | open |
 |  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | open |
 |  | [A stall at hot keys can turn away owners that do not retry, if its backlog lasts for over a second, or if the keys are PostgreSQL's](long-stall-turns-owners-away.md) | open |
-|  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 |  | [A move goes ahead although the new member has just lost its disk](newcomer-without-its-copy.md) | open |
@@ -41,7 +38,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | open |
 |  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
-|  | [Parallel tasks of one transaction can lose an update if each reads by one call and writes by another](parallel-tasks-race-between-their-calls.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
 |  | [The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`](postgres-orm-read-after-commit-is-refused.md) | open |
@@ -56,9 +52,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
 |  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
-|  | [A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort](shared-helper-writes-after-an-abort.md) | open |
 | H21 | [A deadlock through a host whose answers are over 700 ms later than the others' can stand for over 3 s](slow-hosts-delay-their-cycles.md) | open |
-|  | [Python tasks that race, and take over a second between their calls, are vetoed even under `transact`](slow-parts-race-again-in-the-retry.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
@@ -82,11 +76,13 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | bound |
 |  | [A resource that a Java program registers unchecked can lose a commit without being refused](java-enlisted-resource-is-not-watched.md) | bound |
 |  | [A Java pool serves a table that another client has refilled, or restored alone in MariaDB](java-refilled-table-goes-unnoticed.md) | bound |
+|  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | bound |
 |  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | bound |
 |  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | bound |
 |  | [Through the PostgreSQL proxy, an undeclared setting that only hidden SQL sets and reads ends with its transaction](postgres-hidden-setting-is-not-declared.md) | bound |
 |  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | bound |
 |  | [Reads that you choose to leave unlocked, in PostgreSQL or Java, can see half of a transaction](postgres-unlocked-read-sees-half-a-commit.md) | bound |
+|  | [A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort](shared-helper-writes-after-an-abort.md) | bound |
 | S4 | [A host that has missed several removals believes the removed keys](stale-host-believes-removed-keys.md) | bound |
 | G5 | [Three bad disks of four can lose a commit unnoticed](three-bad-disks-across-reboots.md) | bound |
 | S5 | [A server that lied about its own callers could keep their cycle at other servers standing](a-called-server-can-shield-a-cycle.md) | fixed |
@@ -137,6 +133,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [While a fleet is half upgraded, a call that comes back to its own server is taken for a parallel one, and vetoed](callback-through-an-old-host-is-vetoed.md) | fixed |
 |  | [An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed](callee-without-middleware-keeps-its-work.md) | fixed |
 |  | [An HTTP service without the middleware that works and then answers 500 does that work on every retry](callee-without-middleware-repeats-its-work.md) | fixed |
+|  | [Parallel calls of one transaction that pass a daemon of 0.2.0 can each read what the other then writes](calls-through-an-old-daemon-are-not-ordered.md) | fixed |
 |  | [A veto is reported as `failure` if a confirmation is under way](cancelled-confirmation-hid-a-veto.md) | fixed |
 |  | [If middleware outside `Join` cancels a request, its `def` endpoint outlives the abort, and overwrites a later commit](cancelled-def-endpoint-writes-after-its-abort.md) | fixed |
 |  | [On Python 3.14, a transaction commits without a rejected call behind a cancelled `shield`](cancelled-shield-hides-a-rejection.md) | fixed |
@@ -242,6 +239,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Events that were published under one exclusive lock are delivered out of order if that lock is in another host's store](events-under-another-stores-lock-are-swapped.md) | fixed |
 | L16 | [In the freight example, uploading "manifest 2" replaced the file "manifest"](example-name-with-space.md) | fixed |
 |  | [A FastAPI exception handler that redirects to an error page commits half of an endpoint's work](exception-handler-redirects-half-the-work.md) | fixed |
+|  | [An exception leaves Python's `with` block although what led to it was stale](exception-leaves-a-with-block-unconfirmed.md) | fixed |
 |  | [`restore --service` refused the service of a host that had died before an upgrade from a log format before 8](excused-hosts-service-cannot-be-restored.md) | fixed |
 |  | [Expired idempotency keys keep a store full](expired-keys-keep-a-store-full.md) | fixed |
 |  | [After an error from `accept`, waiting connections were not served until another came](failed-accept-left-connections-waiting.md) | fixed |
@@ -441,6 +439,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A cycle through a Java pool for PostgreSQL lasts until a deadline](java-waits-in-postgres-are-not-seen.md) | fixed |
 |  | [The word "execute" in a trigger of a cascading child table vetoes every Java transaction](java-word-in-a-trigger-vetoes-every-table.md) | fixed |
 |  | [Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's `XAResource` or shares the program's connection](java-wrapped-recovery-needs-autocommit.md) | fixed |
+|  | [Parallel parts of a blocking Python owner can lose an update if each reads through a job of a thread pool](job-that-reads-through-a-job-loses-an-update.md) | fixed |
 |  | [The simulator called a server late at the instant at which it woke from a pause](judge-looked-as-a-server-woke.md) | fixed |
 |  | [The simulator called a host well although its disk had just refused it a file](judge-missed-a-brief-full-disk.md) | fixed |
 |  | [The simulator's judge did not see fences that go through a relay](judge-missed-relayed-fences.md) | fixed |
@@ -582,6 +581,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Parallel handlers lose an update one hop away if the store's setter looks at the key before it writes](parallel-handlers-lose-an-update-if-the-setter-looks-first.md) | fixed |
 |  | [A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date.](parallel-insert-by-a-date-is-overwritten.md) | fixed |
 |  | [Parallel calls that each insert an order with its lines through SQLAlchemy, and then update their own order, are vetoed although they share no row.](parallel-orders-on-their-own-rows-are-vetoed.md) | fixed |
+|  | [Parallel tasks of one transaction can lose an update if each reads by one call and writes by another](parallel-tasks-race-between-their-calls.md) | fixed |
 |  | [Parallel calls of one transaction lose an update in PostgreSQL if a trigger makes it in another row of its own table.](parallel-triggers-update-is-lost.md) | fixed |
 |  | [A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch.](parallel-update-before-a-fetch-is-lost.md) | fixed |
 |  | [Parallel calls of one transaction lose an update in PostgreSQL if one upserts the row by a unique date.](parallel-upsert-by-a-date-loses-an-update.md) | fixed |
@@ -960,6 +960,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | fixed |
 |  | [Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | fixed |
 |  | [A slow guardian of an added host refused the operator's word](slow-guardian-refused-the-word.md) | fixed |
+|  | [Python tasks that race, and take over a second between their calls, are vetoed even under `transact`](slow-parts-race-again-in-the-retry.md) | fixed |
 |  | [A veto was reported as a failure when cancelled calls took over 50 ms to return](slow-returns-hid-a-veto.md) | fixed |
 | H21 | [A cycle with a root on a host that was 800 ms slower than the rest was never broken](slow-roots-answered-in-vain.md) | fixed |
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](slow-servers-delay-their-cycle.md) | fixed |
@@ -1062,6 +1063,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Two removals at once took both hosts of a service](two-removals-at-once.md) | fixed |
 |  | [Two removals at once left a removed host on a service's list](two-removals-strand-a-third-host.md) | fixed |
 |  | [Two guardians that stalled together could each hold up the same commit](two-stalls-held-up-one-commit.md) | fixed |
+|  | [Two tasks within one handler lose an update, even with `get_for_update`](two-tasks-of-one-handler-lose-an-update.md) | fixed |
 |  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | fixed |
 |  | [A mistake in a host's config let a second daemon take its socket](typo-hands-the-socket-to-a-second-daemon.md) | fixed |
 | H21 | [A ward that was lost just as it replaced a dead guardian left its transactions undecided](unannounced-handover.md) | fixed |

@@ -1,17 +1,14 @@
 ---
-state: open
-kind: wrong answer
+state: fixed
 ---
 # Parallel calls of one transaction that pass a daemon of 0.2.0 can each read what the other then writes
 
-Found by reading [an earlier fix](callback-through-an-old-host-is-vetoed.md). Fixed for calls that pass only new daemons.
+Found by reading [an earlier fix](callback-through-an-old-host-is-vetoed.md).
 
 **Cause.** A daemon of 0.2.0 drops a call's ancestors. So until the upgrade was finalized, servers [ordered](../parallel-calls.md) no calls at all.
 
-**Fix.** Until then, each call between hosts says whether its ancestors are whole. An old daemon drops that mark with them.
+**What failed.** Each call said whether its ancestors were whole. Without them a nested call and a parallel one look the same, so such calls stayed unordered.
 
-**What is open.** Without ancestors, a call that runs while another waits for a call of its own may be nested or parallel. The server gets the same messages in both histories. To veto or delay it broke programs whose calls come back, so it is treated as in 0.2.0, except that a lost update within one call is vetoed. In PostgreSQL, an ORM's second query can hide that too.
+**Fix.** No daemon of 0.2.0 can link with this release, so every call has its ancestors. Servers order all calls, and the mark is gone.
 
-**Cost.** Three bytes in each call between hosts, until the upgrade is finalized.
-
-**Tests.** `a_call_has_its_lineage_before_an_upgrade_is_final_unless_a_host_has_dropped_it`. `parallel_calls_that_have_passed_an_old_daemon_are_serializable` is expected to fail.
+**Test.** `calls_that_fit_no_serial_order_are_vetoed`, whose calls have no such mark.

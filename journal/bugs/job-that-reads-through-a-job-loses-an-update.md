@@ -1,6 +1,5 @@
 ---
-state: open
-kind: wrong answer
+state: fixed
 ---
 # Parallel parts of a blocking Python owner can lose an update if each reads through a job of a thread pool
 
@@ -10,6 +9,6 @@ Found by an independent check.
 
 **Cause.** [Only an owner's jobs inherit numbers](blocking-owner-loses-its-jobs-update.md), and the owner takes a new one only when it calls, not when it submits.
 
-**What was tried.** Nothing was built. To let jobs' jobs inherit is left to try. A new number at each `submit` would veto a sound `pool.map` of which one job looks at a key, another changes it, and the owner then changes it too.
+**Fix.** Each job is [a flow](../flows.md), whoever has submitted it, and may not change what another has read.
 
-**Test.** `test_jobs_that_read_through_jobs_of_their_own_lose_no_update` is expected to fail.
+**Test.** `test_jobs_that_read_through_jobs_of_their_own_lose_no_update`.

@@ -1,6 +1,5 @@
 ---
-state: open
-kind: delay
+state: fixed
 ---
 # Python tasks that race, and take over a second between their calls, are vetoed even under `transact`
 
@@ -8,6 +7,6 @@ Found by an independent check of [a fix](parallel-tasks-race-between-their-calls
 
 **Cause.** In the retry a part waits a second for its turn, and then goes on. Greenlets without gevent's monkey patches meet the same limit, since none runs while another waits.
 
-**What was tried.** [Other parts now take turns](owner-and-child-are-vetoed-for-good.md). A longer wait was thought through: parts that wait for each other look the same, and would hold their locks until the deadline.
+**Fix.** Tasks no longer take turns, and nothing depends on their speed. [Two that share a key which one changes](../flows.md) are vetoed at the first try, and told the way out. Parallel handlers are still retried one by one, now with no limit on a turn.
 
-**Test.** `test_transact_commits_tasks_that_take_over_a_second_between_their_calls` is expected to fail.
+**Tests.** `test_transact_makes_calls_whose_handlers_share_a_key_one_by_one`, whose first handler takes over a second, and `test_an_owners_parallel_tasks_lose_no_update_and_are_named_in_the_veto`.

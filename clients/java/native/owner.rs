@@ -34,7 +34,7 @@ struct Active {
 
 impl Owner {
     pub fn new(host: Host, txn: Transaction) -> Self {
-        let (caller, (sender, prepares)) = (txn.shared(), mpsc::unbounded_channel());
+        let (caller, (sender, prepares)) = (Caller::clone(&txn), mpsc::unbounded_channel());
         Self {
             caller,
             host,
@@ -49,7 +49,7 @@ impl Owner {
     /// while the owner's first statements run.
     pub fn enlist(&self, resource: Arc<Resource>) -> Result<String> {
         let (mut active, mut resources) = (self.active.lock(), self.resources.lock());
-        let (active, mut txn) = (active.as_mut().ok_or_else(has_ended)?, self.caller.clone());
+        let (active, mut txn) = (active.as_mut().ok_or_else(has_ended)?, self.caller.for_chores());
         let global_id = resource.add_part(Part {
             txn: txn.clone(),
             since: Instant::now(),
@@ -69,7 +69,8 @@ impl Owner {
     pub fn wait_for(&self, inner: TxnId, is_guess: bool, suspensions: &Suspensions) -> bool {
         let Some(active) = &mut *self.active.lock() else { return false };
         if active.suspension.is_none()
-            && let Some((report, call)) = suspensions.report(self.caller.clone(), inner, is_guess)
+            && let Some((report, call)) =
+                suspensions.report(self.caller.for_chores(), inner, is_guess)
         {
             active.suspension = Some(report);
             active.joins.push(call);

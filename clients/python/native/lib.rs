@@ -2,6 +2,7 @@
 //!
 //! Neither does I/O or has a thread. Python keeps the socket, the event loop and the handlers.
 
+mod flows;
 mod locks;
 mod records;
 mod store;
@@ -32,6 +33,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         Hurdle, Wait,
+        flows::Sender,
         locks::LockTable,
         store::{Cursor, Store},
     };

@@ -1,12 +1,15 @@
 //! The lock table of a server that keeps its own state.
 
 use amalgam::{
+    TxnId,
+    flows::{KeyRule, Origin, User},
     locks::{self, Acquired, CallOrder, Mode, Rank, Reporter, Turn},
     store,
 };
 use amalgam_wire::deadlock::FromDetector;
 use prost::Message;
 use pyo3::prelude::*;
+use rustc_hash::FxHashMap;
 
 use crate::{Hurdle, Id, Outbox, Overload, Polled, bytes_of, raise, txn_of};
 
@@ -14,14 +17,19 @@ use crate::{Hurdle, Id, Outbox, Overload, Polled, bytes_of, raise, txn_of};
 pub struct LockTable {
     table: locks::LockTable,
     order: CallOrder,
+    host: u32,
+    /// Of the calls that are running.
+    origins: FxHashMap<u64, Origin>,
+    flows: FxHashMap<TxnId, KeyRule>,
     outbox: Outbox,
 }
 
 #[pymethods]
 impl LockTable {
     #[new]
-    fn new() -> Self {
-        Self { table: locks::LockTable::new(), order: CallOrder::default(), outbox: Outbox::new() }
+    fn new(host: u32) -> Self {
+        let (order, origins, flows) = Default::default();
+        Self { table: locks::LockTable::new(), order, host, origins, flows, outbox: Outbox::new() }
     }
 
     fn holds(&self, txn: Id, key: &Bound<PyAny>, exclusive: bool) -> PyResult<bool> {
@@ -47,11 +55,21 @@ impl LockTable {
         })
     }
 
-    fn begin_call(&mut self, txn: Id, call: u64, parent: Option<u64>, timeout_ms: Option<u32>) {
+    fn begin_call(
+        &mut self,
+        txn: Id,
+        call: u64,
+        parent: Option<u64>,
+        timeout_ms: Option<u32>,
+        callers: Vec<u64>,
+        tasks: Vec<u64>,
+    ) {
+        self.origins.insert(call, Origin::new(self.host, call, &callers, &tasks));
         self.order.begin(txn_of(txn), call, parent, timeout_ms);
     }
 
     fn end_call(&mut self, txn: Id, call: u64) {
+        self.origins.remove(&call);
         self.order.end(txn_of(txn), call);
     }
 
@@ -59,12 +77,18 @@ impl LockTable {
         &mut self,
         txn: Id,
         call: u64,
+        flow: u32,
         key: &Bound<PyAny>,
         exclusive: bool,
     ) -> PyResult<Option<Hurdle>> {
         let (txn, key) = (txn_of(txn), bytes_of(key)?);
         let turn = self.order.lock(self.outbox.now(), (txn, call), &key, mode_of(exclusive));
         let turn = turn.map_err(|abort| raise(store::Stop::Aborted(abort)))?;
+        if turn == Turn::Now {
+            let user = User { origin: self.origins.get(&call).cloned().unwrap_or_default(), flow };
+            let noted = self.flows.entry(txn).or_default().note(&user, &key, mode_of(exclusive));
+            noted.map_err(|abort| raise(store::Stop::Aborted(abort)))?;
+        }
         Ok((turn == Turn::Later).then_some(Hurdle(store::Hurdle::Call(txn, call))))
     }
 
@@ -80,10 +104,14 @@ impl LockTable {
     }
 
     fn release(&mut self, txn: Id) {
+        self.flows.remove(&txn_of(txn));
         self.table.release(txn_of(txn));
     }
 
     fn bequeath(&mut self, txn: Id, heir: Id) {
+        if let Some(flows) = self.flows.remove(&txn_of(txn)) {
+            self.flows.insert(txn_of(heir), flows);
+        }
         self.table.bequeath(txn_of(txn), txn_of(heir));
     }
 

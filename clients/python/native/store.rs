@@ -28,8 +28,8 @@ use crate::{
     raise, records, txn_of,
 };
 
-/// A transaction, and the number of its call.
-type Call = (Id, u64);
+/// A transaction, the number of its call, and that of the handler's flow.
+type Call = (Id, u64, u32);
 type PyData<'py> = Bound<'py, PyBytes>;
 
 #[pyclass]
@@ -46,13 +46,13 @@ pub struct Store {
 #[pymethods]
 impl Store {
     #[new]
-    fn new(name: &str, recoverable: bool, coordinator_log: bool) -> Self {
+    fn new(name: &str, recoverable: bool, coordinator_log: bool, host: u32) -> Self {
         let durability = if recoverable { Durability::Recoverable } else { Durability::Volatile };
         let options =
             if coordinator_log { durability.into() } else { durability.with_two_phase_commit() };
         let (incoming, unanswered, has_voted_volatile) = Default::default();
         let (machine, outbox) =
-            (Machine::new(name, options).with_random_event_ids(), Outbox::new());
+            (Machine::new(name, options).with_random_event_ids().on_host(host), Outbox::new());
         Self { machine, incoming, outbox, unanswered, has_voted_volatile }
     }
 
@@ -190,7 +190,8 @@ impl Store {
         call: Call,
         step: impl FnOnce(&mut Attempt) -> Result<T, Stop>,
     ) -> PyResult<T> {
-        step(&mut self.machine.attempt(self.outbox.now(), txn_of(call.0), call.1)).map_err(raise)
+        let attempt = self.machine.attempt(self.outbox.now(), txn_of(call.0), call.1);
+        step(&mut attempt.in_flow(call.2)).map_err(raise)
     }
 
     /// Returns whether the log has kept pace.
@@ -244,6 +245,7 @@ impl Store {
                     it.timeout_ms(),
                     payload,
                     parent,
+                    it.callers.len(),
                 ))
             }
             Notice::End(End { txn, .. }) | Notice::Interrupt(Interrupt { txn })

@@ -88,8 +88,10 @@ async def test_a_request_for_a_lock_that_outlives_its_call_makes_no_victim(
     """`gather` passes the first rejection on, and cancels nothing."""
 
     async def book(berths: store.Access, request: bytes) -> bytes:
+        shared = berths.shared()
+
         async def check(berth: bytes) -> None:
-            if await berths.get_for_update(berth) is not None:
+            if await shared.get_for_update(berth) is not None:
                 raise amalgam.Rejected("that berth is taken")
 
         await asyncio.gather(*map(check, request.split()))

@@ -255,3 +255,27 @@ async def test_so_it_is_with_asyncio(cluster: Cluster) -> None:
     async with AsyncHost(cluster.socket(0)) as host:
         with pytest.raises(LookupError, match="True"):
             await host.transact(work)
+
+
+@pytest.mark.parametrize("blocks", [False, True])
+@pytest.mark.anyio
+async def test_an_exception_leaves_a_block_only_once_its_reads_are_confirmed(
+    cluster: Cluster, blocks: bool
+) -> None:
+    def refuse(loses_lock: bool) -> None:
+        with Host(cluster.socket(0), timeout=60) as host, host.transaction() as tx:
+            tx.call(1, "inventory", "count tea")
+            if loses_lock:
+                cluster.restart_daemon(1)
+            raise LookupError
+
+    async def refuse_async(loses_lock: bool) -> None:
+        async with AsyncHost(cluster.socket(0), timeout=60) as host, host.transaction() as tx:
+            await tx.call(1, "inventory", "count tea")
+            if loses_lock:
+                await asyncio.to_thread(cluster.restart_daemon, 1)
+            raise LookupError
+
+    for loses_lock, error in [(False, LookupError), (True, amalgam.Transient)]:
+        with pytest.raises(error):
+            await (asyncio.to_thread(refuse, loses_lock) if blocks else refuse_async(loses_lock))

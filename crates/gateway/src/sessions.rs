@@ -90,7 +90,8 @@ impl Sessions {
             Role::Handler { .. } => format!("{HANDLER_PREFIX}_{}", HEXLOWER.encode(&secret)),
         };
         // Its client's threads are invisible here, so a handle is one flow.
-        let (caller, store) = (caller.shared(), store.as_ref().map(Access::shared));
+        let (caller, store) =
+            (caller.shared_by_unseen_threads(), store.as_ref().map(Access::shared));
         let (visit, activity, tokens, history) = Default::default();
         let session =
             Arc::new(Session { handle, caller, store, idle, visit, activity, tokens, history });

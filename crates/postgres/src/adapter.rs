@@ -203,8 +203,10 @@ impl Drop for Postgres {
 }
 
 impl From<Visit<Postgres>> for Sql {
-    fn from(visit: Visit<Postgres>) -> Self {
-        let (txn, adapter) = (Caller::clone(&visit), visit.server.adapter.clone());
+    fn from(mut visit: Visit<Postgres>) -> Self {
+        let (spare, adapter) = (Caller::clone(&visit), visit.server.adapter.clone());
+        // It takes the visit's own handle, since a clone would be another flow.
+        let txn = std::mem::replace(&mut *visit, spare);
         // If the transaction has ended, a new part would keep its connection and locks for ever.
         let part = lock(&adapter.parts).get(&txn.id()).cloned();
         let part = part.unwrap_or_else(|| Arc::new(Part::closed(txn.clone())));

@@ -188,31 +188,18 @@ impl Calls {
         is_named
     }
 
-    fn note_race(&mut self, number: u64, query: Query<'_>, done: &Done) -> Result<(), Trouble> {
-        let Some(Call { caller, .. }) =
-            self.by_number.get(&number).filter(|it| it.caller.has_lineage())
-        else {
-            return Ok(());
-        };
-        let parent = |call: &u64| self.by_number.get(call)?.caller.parent_call();
-        let own = Vec::from_iter(std::iter::successors(Some(number), parent));
-        self.races.note((caller, &own), query, done, result_list(query).is_some())
-    }
-
     /// A statement that returns rows has read all that it touched. See [`Locking::older_rows`] for `older`.
     pub fn note(
         &mut self,
-        number: u64,
+        (number, call): (u64, &Caller),
         query: Query<'_>,
         done: &Done,
         older: &Reach,
     ) -> Result<(), Trouble> {
         let Touched { read, changed, inserted, .. } = &done.touched;
+        self.races.note(call, query, done)?;
         let is_named = self.note_names(query, done, older);
-        // Beside hosts of an earlier release, any call may be a nested one.
-        let has_lineage = self.by_number.values().all(|it| it.caller.has_lineage());
-        let is_parallel =
-            |&it: &u64| has_lineage && !self.is_within(it, number) && !self.is_within(number, it);
+        let is_parallel = |&it: &u64| !self.is_within(it, number) && !self.is_within(number, it);
         let parallel = BTreeSet::from_iter(self.by_number.keys().copied().filter(is_parallel));
         let others = self.by_number.iter_mut().filter(|it| *it.0 != number);
         for (reader, earlier) in
@@ -244,7 +231,6 @@ impl Calls {
                        calls one after the other";
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
         }
-        self.note_race(number, query, done)?;
         let Some(Call { reads, .. }) = self.by_number.get_mut(&number) else { return Ok(()) };
         let is_lost = |it: &Write| {
             it.rows.overlaps(changed)

@@ -261,7 +261,7 @@ impl Part {
                     "cannot write in a read-only transaction",
                 )));
             }
-            lock(&self.calls).note(number, query, &done, &older)?;
+            lock(&self.calls).note((number, call), query, &done, &older)?;
             if done.may_have_written {
                 locking.note_written(&done.touched.written).await?;
             }
@@ -379,7 +379,7 @@ impl Part {
         // Locks are given up only after it has closed, so none is left behind.
         let granted = match &*lock(&self.state) {
             State { is_closed: true, .. } => return Err(Error::veto("it has voted or ended")),
-            _ => adapter.watch.waits().lock(&mut call.shared(), name),
+            _ => adapter.watch.waits().queue(call, name),
         };
         let mut has_ended = self.has_ended.subscribe();
         tokio::select! {

@@ -54,16 +54,6 @@ impl Reach {
         !other.is_anywhere && other.tables.iter().all(is_named)
     }
 
-    /// Whether both have one and the same row by its key.
-    pub fn shares_key(&self, other: &Self) -> bool {
-        self.tables.iter().any(|(table, keys)| match (keys, other.tables.get(table)) {
-            (Some(ours), Some(Some(theirs))) => {
-                ours.columns == theirs.columns && !ours.values.is_disjoint(&theirs.values)
-            }
-            _ => false,
-        })
-    }
-
     pub fn remove(&mut self, table: u32) {
         self.tables.remove(&table);
     }

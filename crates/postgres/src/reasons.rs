@@ -2,7 +2,7 @@
 
 use std::{error::Error as _, io, sync::Arc};
 
-use amalgam::{Abort, HostId, Reason, TxnId, Wait, store::RACE};
+use amalgam::{Abort, HostId, Reason, TxnId, Wait, flows::RACE};
 use tokio_postgres::Error;
 
 use crate::{

@@ -4,24 +4,20 @@ use std::{
     pin::pin,
     sync::{Arc, Mutex},
     task::{Poll, Waker},
-    time::Duration,
 };
 
 use amalgam_wire::{
-    Abort, Answer, HostId, Marks, PAYLOAD_BYTES_MAX, Reason, TxnId, UNNAMED_TASK,
+    Abort, Answer, HostId, Marks, PAYLOAD_BYTES_MAX, Reason, TxnId,
     local::{Call, Confirm, Invoke, Notice, Prepare, Quit, Recall, Request, Returned},
 };
 use bytes::Bytes;
 use futures::future::{poll_fn, select};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
-};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{
     Error, Result,
     block::Block,
-    flows::Handle,
+    flows::{Handle, Origin, Sender, User},
     link::{Link, lock, unexpected},
     owner::{
         Deadline,
@@ -33,8 +29,6 @@ use crate::{
 
 /// More calls than this at once, from one owner's transaction or one handler, wait their turn.
 const CALLS_MAX: u32 = 256;
-/// Calls that go one by one wait no longer, since one may need another to go on.
-const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// Makes calls for one transaction. An owner has one until it commits, and a server's handler until
 /// it returns.
@@ -50,9 +44,6 @@ pub struct Caller {
     /// The call that this server is handling.
     pub(crate) within: Option<u64>,
     parent: Option<u64>,
-    has_lineage: bool,
-    /// That call's `callers` and `tasks`, if it has any.
-    origins: Option<Arc<[u64]>>,
     /// What was left of the transaction's time when that call came.
     pub(crate) timeout_ms: Option<u32>,
     late: bool,
@@ -87,42 +78,46 @@ struct Progress {
     digest: Option<Bytes>,
     /// For calls that go one by one.
     turn: Option<Arc<Semaphore>>,
-    /// How many have a number.
-    flows: u32,
+    sender: Sender,
+    /// Of the call that this server is handling.
+    origin: Origin,
 }
 
 /// A call that the daemon has yet to answer, whether or not anybody still listens.
 pub(crate) struct Outstanding {
     progress: Arc<Mutex<Progress>>,
-    /// False for a question to the daemon, which reaches no server.
-    may_change: bool,
     /// For a token whose issuer compares digests.
     pub received: Option<ReceivedDigest>,
-    /// It has waited for its turn in a retry, so the daemon cannot see that it is a parallel call.
-    has_queued: bool,
+    /// The flow that has made it, unless it is a question to the daemon, which reaches no server.
+    flow: Option<u32>,
+    /// Its labels.
+    pub tasks: Vec<u64>,
     _permit: OwnedSemaphorePermit,
     _turn: Option<OwnedSemaphorePermit>,
 }
 
 impl Outstanding {
-    /// Turns are for single calls, so futures that read and write by two can still lose an update.
-    pub fn tasks(&self) -> Vec<u64> {
-        Vec::from_iter(self.has_queued.then_some(UNNAMED_TASK))
-    }
-
     pub fn note_answer(self, answer: &Notice) {
         // Before the permit is given back, since a commit or a reply may be waiting for that.
         lock(&self.progress).identity.note_answer(answer);
         if let Some(Err(abort)) = self.received.as_ref().map(|it| it.compare(answer)) {
             lock(&self.progress).doom.get_or_insert(abort);
         }
-        if self.may_change && self.received.is_none() && did_nothing(answer) {
+        if self.flow.is_some() && self.received.is_none() && did_nothing(answer) {
             lock(&self.progress).unheard_rejections += 1;
         }
         if let Notice::Returned(Returned { result, .. }) = answer
             && matches!(result.answer, Some(Answer::Reply(_)))
         {
-            lock(&self.progress).has_changed |= self.may_change && !result.changed_nothing();
+            lock(&self.progress).has_changed |= self.flow.is_some() && !result.changed_nothing();
+        }
+    }
+}
+
+impl Drop for Outstanding {
+    fn drop(&mut self) {
+        if let Some(flow) = self.flow {
+            lock(&self.progress).sender.end(flow);
         }
     }
 }
@@ -136,8 +131,6 @@ impl Caller {
             age,
             within: None,
             parent: None,
-            has_lineage: false,
-            origins: None,
             timeout_ms: None,
             late: false,
             marks: Marks::empty(),
@@ -159,18 +152,18 @@ impl Caller {
         let (marks, traceparent) =
             (invoke.marks.into(), invoke.traceparent.as_deref().map(Into::into));
         let Invoke { parent, timeout_ms, .. } = *invoke;
+        let origin = Origin::of(link.host(), invoke);
         let caller = Self {
             within,
             parent,
-            has_lineage: invoke.has_lineage(),
-            origins: (invoke.callers.len() + invoke.tasks.len() > 0)
-                .then(|| invoke.callers.iter().chain(&invoke.tasks).copied().collect()),
             timeout_ms,
             late,
             marks,
             traceparent,
             ..Self::new(link, invoke.txn, invoke.age)
         };
+        lock(&caller.progress).origin = origin;
+        caller.set_sender(Sender::for_handler(invoke.call, invoke.callers.len()));
         if caller.marks.contains(Marks::HAS_RACED) {
             caller.call_one_by_one();
         }
@@ -201,11 +194,43 @@ impl Caller {
 
     /// The number of its flow, among those of its owner or handler. The first to be used has 0.
     pub fn flow(&self) -> u32 {
-        self.handle.flow(|| {
-            let mut progress = lock(&self.progress);
-            progress.flows += 1;
-            progress.flows - 1
-        })
+        self.handle.flow(|| lock(&self.progress).sender.add_flow())
+    }
+
+    /// For a server with data of its own: this flow of this handler, as [the rule](crate::flows) knows it.
+    pub fn user(&self) -> User {
+        let flow = self.flow();
+        User { origin: lock(&self.progress).origin.clone(), flow }
+    }
+
+    /// Like [`Self::shared`], for a gateway, which cannot see its client's threads.
+    #[doc(hidden)]
+    pub fn shared_by_unseen_threads(&self) -> Self {
+        lock(&self.progress).sender.hide_threads();
+        self.shared()
+    }
+
+    /// A handle for a binding's own calls, which use no data. They are no flow's, and overlap with none.
+    #[doc(hidden)]
+    pub fn for_chores(&self) -> Self {
+        Self { handle: Handle::shared(Sender::NO_FLOW), ..self.clone() }
+    }
+
+    /// The handle that a call keeps, from its creation on.
+    pub(crate) fn for_call(&self) -> Self {
+        let caller = self.shared();
+        lock(&self.progress).sender.create(caller.flow());
+        caller
+    }
+
+    pub(crate) fn set_sender(&self, sender: Sender) {
+        lock(&self.progress).sender = sender;
+    }
+
+    /// Its flows go on from those of the transaction whose heir it is.
+    pub(crate) fn inherit_flows(&mut self, forebear: &Self) {
+        self.handle = Handle::of(forebear.flow());
+        self.set_sender(lock(&forebear.progress).sender.clone());
     }
 
     /// The transaction. An owner has its id once a call has returned, or [`Self::proved_id`] has. Before that a
@@ -245,16 +270,6 @@ impl Caller {
     /// For a handler: the innermost call to the same server from within which its own was made, over any hops.
     pub fn parent_call(&self) -> Option<u64> {
         self.parent
-    }
-
-    /// Whether [`Self::parent_call`] can be relied on. It cannot if the call has passed a daemon of 0.2.0.
-    pub fn has_lineage(&self) -> bool {
-        self.has_lineage
-    }
-
-    /// For a handler: a number for each handler and each named task from within which its call was made.
-    pub fn origins(&self) -> impl Iterator<Item = u64> {
-        self.origins.iter().flat_map(|it| it.iter().copied()).filter(|&it| it != UNNAMED_TASK)
     }
 
     /// When its first try began, in microseconds. The youngest in a deadlock is the victim.
@@ -328,7 +343,7 @@ impl Caller {
         service: &str,
         request: Bytes,
     ) -> impl Future<Output = Result<Bytes>> + Send + use<> {
-        let (caller, service) = (self.shared(), service.to_owned());
+        let (caller, service) = (self.for_call(), service.to_owned());
         async move {
             let (txn, within, payload) = (caller.txn, caller.within, within_limit(request)?);
             let call = |tag, tasks| Call { tag, txn, host, service, payload, within, tasks };
@@ -353,8 +368,8 @@ impl Caller {
         may_change: bool,
     ) -> Result<Bytes> {
         let returned = async {
-            let outstanding = self.permit_for(may_change).await?;
-            let tasks = outstanding.tasks();
+            let mut outstanding = self.permit_for(may_change).await?;
+            let tasks = std::mem::take(&mut outstanding.tasks);
             let asked = self.link.ask_holding(Some(outstanding), |tag| request(tag, tasks));
             let result = asked.await.map_err(Error::before_commit).and_then(Self::result_of);
             if matches!(result, Err(Error::Rejected(_))) {
@@ -394,24 +409,19 @@ impl Caller {
         let turn = lock(&self.progress).turn.clone().filter(|_| may_change);
         let has_queued = turn.as_ref().is_some_and(|it| it.available_permits() == 0);
         let _turn = match turn {
-            Some(turn) => {
-                timeout(TURN_WAIT_MAX, turn.acquire_owned()).await.ok().and_then(|it| it.ok())
-            }
+            Some(turn) => turn.acquire_owned().await.ok(),
             None => None,
         };
         let permit = self.outstanding.clone().acquire_owned().await;
         let _permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
-        match &lock(&self.progress).doom {
-            Some(abort) => Err(abort.clone().into()),
-            None => Ok(Outstanding {
-                progress: self.progress.clone(),
-                may_change,
-                received: None,
-                has_queued,
-                _permit,
-                _turn,
-            }),
+        let flow = may_change.then(|| self.flow());
+        let mut progress = lock(&self.progress);
+        if let Some(abort) = &progress.doom {
+            return Err(abort.clone().into());
         }
+        let tasks = flow.map(|it| progress.sender.send(it, has_queued)).unwrap_or_default();
+        let progress = self.progress.clone();
+        Ok(Outstanding { progress, received: None, flow, tasks, _permit, _turn })
     }
 
     /// To recall a request that was given up may abort the transaction as a failure. If the work gave it up

@@ -24,7 +24,7 @@ mod backoff;
 mod block;
 mod caller;
 mod error;
-mod flows;
+pub mod flows;
 mod link;
 pub mod locks;
 mod owner;

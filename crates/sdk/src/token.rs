@@ -54,7 +54,7 @@ impl Caller {
         S: FnOnce(String) -> F,
         R: FnOnce(&F::Output, &str) -> bool,
     {
-        self.shared().carry_comparing(send, has_receipt, None::<fn(&F::Output) -> String>)
+        self.for_call().carry_comparing(send, has_receipt, None::<fn(&F::Output) -> String>)
     }
 
     /// Like [`Self::carry`], but a digest shows that the response is from the run of the handler whose work
@@ -73,7 +73,7 @@ impl Caller {
         R: FnOnce(&F::Output, &str) -> bool,
         D: FnOnce(&F::Output) -> String,
     {
-        self.shared().carry_comparing(send, has_receipt, Some(digest))
+        self.for_call().carry_comparing(send, has_receipt, Some(digest))
     }
 
     /// For work behind a [`crate::Door`], once its response is complete, be that a rejection. Returns a short
@@ -99,7 +99,8 @@ impl Caller {
                 secret = [&NO_DIGEST, &secret[NO_DIGEST.len()..]].concat().into();
             }
             let received = permit.received.insert(ReceivedDigest::default()).clone();
-            let (txn, within, tasks) = (self.unproved_id(), self.within, permit.tasks());
+            let (txn, within, tasks) =
+                (self.unproved_id(), self.within, std::mem::take(&mut permit.tasks));
             let (returned_tag, returned) = self.link.expect(Some(permit));
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
             let issued =

@@ -7,6 +7,7 @@ mod bucket;
 mod claim;
 mod commit;
 mod decrees;
+pub mod flows;
 pub mod frame;
 mod histogram;
 mod id;

@@ -69,6 +69,8 @@ class Unreachable(Exception):
 
 class Steps:
     def __init__(self, root, services, tx, writer):
+        # Each step is atomic, so the tasks of parallel steps are one flow, as a gateway's handle is anyway.
+        tx = tx.shared() if isinstance(tx, amalgam.AsyncCaller) else tx
         self.root, self.services, self.tx, self.writer = root, services, tx, writer
 
     async def run(self, steps):

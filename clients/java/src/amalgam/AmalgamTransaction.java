@@ -7,7 +7,9 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +26,12 @@ import javax.transaction.Transaction;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 
-/** A transaction that this process owns. Any threads may make its calls, also in parallel. */
+/**
+ * A transaction that this process owns. Any threads may make its calls, also in parallel.
+ *
+ * <p>No flow may change what another has read or written. Its own thread is one flow, and so is
+ * each call of any other thread, except within {@link #shared}.
+ */
 public final class AmalgamTransaction implements Transaction {
   /** How long after its deadline a transaction that nobody has ended is freed. */
   private static final int GRACE_MILLIS = 1000;
@@ -58,6 +65,11 @@ public final class AmalgamTransaction implements Transaction {
 
   /** Each call has it shared, so that the commit can wait for them. */
   private final ReentrantReadWriteLock calls = new ReentrantReadWriteLock();
+
+  /** The thread that has begun or last resumed it. */
+  private volatile Thread ownThread = Thread.currentThread();
+
+  private final Set<Thread> sharers = ConcurrentHashMap.newKeySet();
 
   private volatile int status = Status.STATUS_ACTIVE;
   private volatile boolean isInterrupted;
@@ -128,6 +140,21 @@ public final class AmalgamTransaction implements Transaction {
   /** The same, for a request and a reply in UTF-8. */
   public String callService(String name, String request) {
     return new String(callService(name, request.getBytes(UTF_8)), UTF_8);
+  }
+
+  /**
+   * Runs {@code work} on this thread, with its calls in the flow of the transaction's own thread.
+   * Nothing keeps such threads from losing each other's updates, so you must order them.
+   */
+  public <T> T shared(Supplier<T> work) {
+    boolean isOutermost = sharers.add(Thread.currentThread());
+    try {
+      return work.get();
+    } finally {
+      if (isOutermost) {
+        sharers.remove(Thread.currentThread());
+      }
+    }
   }
 
   /** Makes sure that its locks still stand, at servers and in pools, or throws the abort. */
@@ -294,6 +321,7 @@ public final class AmalgamTransaction implements Transaction {
   }
 
   void resume() {
+    ownThread = Thread.currentThread();
     Suspension last = suspension;
     suspension = null;
     if (last != null) {
@@ -520,7 +548,9 @@ public final class AmalgamTransaction implements Transaction {
     try {
       checkActive();
       hasCalled = true;
-      return ask(() -> Native.call(owner, host, service, request));
+      Thread thread = Thread.currentThread();
+      boolean isOwn = thread == ownThread || sharers.contains(thread);
+      return ask(() -> Native.call(owner, host, service, request, isOwn));
     } catch (AmalgamException error) {
       if (hasAskedToCommit()) {
         doom(AbortedException.of(Reason.VETOED, "a call failed, and nobody waited for it", error));

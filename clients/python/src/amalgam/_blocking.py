@@ -11,12 +11,12 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, NoReturn, ParamSpec, Self, TypeVar, Unpack, cast, overload
 
-from . import _strands
 from ._bodies import complete
 from ._bridge import Bridge, background
 from ._callbacks import finished, hide_first_parameter, require_plain
 from ._caller import AsyncCaller
 from ._exchange import Exchange
+from ._flows import runner
 from ._id import TxnId
 from ._link import Path
 from ._once import Once, OnceOptions
@@ -47,6 +47,10 @@ class Caller:
     @property
     def id(self) -> TxnId:
         return self._caller.id
+
+    def shared(self) -> Self:
+        """See `AsyncCaller.shared`."""
+        return type(self)(self._caller.shared())
 
     @overload
     def call(self, name: str, request: bytes | str, /) -> bytes: ...
@@ -89,7 +93,7 @@ class Caller:
         receipt: Callable[[T], str | None],
         digest: Callable[[T], str | None] | None,
     ) -> T:
-        token = self._bridge.wait(self._caller._issue(digest is not None))
+        token = self._bridge.wait(self._caller._in_flow()._issue(digest is not None))
         try:
             with self._caller._sending():
                 response = send(token)
@@ -184,16 +188,12 @@ class Host:
             try:
                 with self._block(retries.begin(self._host)) as tx:
                     retries.note(tx._caller)
-                    try:
-                        if once and (found := tx._bridge.wait(once.find(tx._caller))):
-                            return cast(T, found[0])
-                        result = finished("work", work(tx))
-                        if once:
-                            tx._bridge.wait(once.keep(tx._caller, result))
-                        return result
-                    except Exception as error:
-                        tx._bridge.wait(tx._caller._confirm_grounds(error))
-                        raise
+                    if once and (found := tx._bridge.wait(once.find(tx._caller))):
+                        return cast(T, found[0])
+                    result = finished("work", work(tx))
+                    if once:
+                        tx._bridge.wait(once.keep(tx._caller, result))
+                    return result
             except Exception as error:
                 time.sleep(retries.pause_after(error))
                 if once:
@@ -233,11 +233,14 @@ class Host:
     @contextmanager
     def _block(self, request: Opening) -> Iterator[Transaction]:
         bridge = background()
-        owner = _strands.begin_blocking()
         tx = bridge.wait(self._host._open(request))
-        tx._blocking_owner = owner
+        tx._flows.root = runner()
         try:
-            yield Transaction(tx)
+            try:
+                yield Transaction(tx)
+            except Exception as error:
+                bridge.wait(tx._confirm_grounds(error))
+                raise
             bridge.wait(tx._finish())
         finally:
             bridge.post(tx._drop)

@@ -11,7 +11,6 @@ from functools import partial
 from importlib import import_module
 from typing import Any, NamedTuple, TypeVar, cast
 
-from . import _strands
 from ._errors import Disconnected, Refused
 from ._runtime import ensure_own, this_process
 
@@ -51,7 +50,7 @@ class Bridge(NamedTuple):
             work.close()
             raise
         try:
-            self.loop.call_soon_threadsafe(start, context=_strands.for_deputy())
+            self.loop.call_soon_threadsafe(start)
             while not await_waking(timeout=_CHECK_INTERVAL_S):
                 self._ensure_running()
         except BaseException:

@@ -4,9 +4,8 @@ import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
-from typing import Any, NoReturn, ParamSpec, TypeVar, cast, overload
+from typing import Any, NoReturn, ParamSpec, Self, TypeVar, cast, overload
 
-from . import _strands
 from ._bodies import complete_async
 from ._built_in import escape
 from ._callbacks import awaited
@@ -22,8 +21,8 @@ from ._errors import (
     is_transient,
 )
 from ._exchange import Exchange
+from ._flows import Flows
 from ._id import TxnId, id_to_wire
-from ._lineage import OneByOne
 from ._link import Link, answer, as_bytes, within_limit
 from ._responses import Received
 from ._runtime import ensure_own, running_loop
@@ -42,8 +41,8 @@ _REASON_WAIT_S = 1.0
 _CANCELLING_TURNS = 4
 _NAME_BYTES_MAX = 128
 
-#: The caller whose `send` is running.
-_sender: ContextVar["AsyncCaller | None"] = ContextVar("amalgam_sender", default=None)
+#: The flows of the caller whose `send` is running.
+_sender: ContextVar[Flows | None] = ContextVar("amalgam_sender", default=None)
 
 
 @asynccontextmanager
@@ -74,6 +73,9 @@ def _give_up(sending: asyncio.Future[Any]) -> None:
 class AsyncCaller:
     """Makes calls for one transaction: an owner until it commits, a handler until it returns."""
 
+    # The handles of one owner or handler share all else.
+    __slots__ = ("__dict__", "__weakref__", "_flow")
+
     #: For a handler in a traced transaction: names the span of its call, as the parent of its own.
     traceparent: str | None = None
 
@@ -83,6 +85,7 @@ class AsyncCaller:
         txn: TxnId,
         age: int,
         *,
+        flows: Flows,
         within: int | None = None,
         deadline: float | None = None,
     ) -> None:
@@ -103,11 +106,11 @@ class AsyncCaller:
         self._abandoned: list[asyncio.Future[Any]] = []
         #: What its commit, reply or vote has to turn into.
         self._abort: Aborted | None = None
-        #: For the retry of work whose parallel tasks have raced.
-        self._one_by_one: OneByOne | None = None
-        self._last_task: tuple[int, ...] = ()
-        #: The thread, job or greenlet of an owner that blocks.
-        self._blocking_owner: object = None
+        #: In the retry of work whose parallel calls have clashed: held by the one that is out.
+        self._turn: asyncio.Lock | None = None
+        self._flows = flows
+        #: The flow that this handle stands for, whoever uses it.
+        self._flow: int | None = None
 
     @property
     def id(self) -> TxnId:
@@ -116,6 +119,24 @@ class AsyncCaller:
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a transaction cannot be copied to another process: use `hand_over`")
+
+    def shared(self) -> Self:
+        """A handle whose users all count as the flow that asks for it.
+
+        No flow may change what another has read or written, and each task, thread or job is one.
+        Nothing keeps the users of this handle from losing each other's updates: order them.
+        """
+        return self._handle_for(self._flows.current()) if self._flow is None else self
+
+    def _in_flow(self) -> Self:
+        """The handle for an operation that is created now. This one stands for flow 0 in that."""
+        flow = self._flows.current() if self._flow is None else 0
+        return self._handle_for(flow) if flow else self
+
+    def _handle_for(self, flow: int) -> Self:
+        handle = object.__new__(type(self))
+        handle.__dict__, handle._flow = self.__dict__, flow
+        return handle
 
     @overload
     async def call(self, name: str, request: bytes | str, /) -> bytes: ...
@@ -151,9 +172,8 @@ class AsyncCaller:
             within=self._within,
         )
         self._ensure_open()
-        await self._await_turn()
         self._recall_abandoned()
-        call.tasks.extend(self._tasks())
+        call.tasks.extend(await self._depart())
         returned = self._track(self._link.ask(call))
         try:
             return await self._result(returned)
@@ -161,20 +181,18 @@ class AsyncCaller:
             self._abandoned.append(returned)
             raise
 
-    async def _await_turn(self) -> None:
-        if self._one_by_one and (task := asyncio.current_task()):
-            await self._one_by_one.await_turn(self._operations.root, task, self._blocking_owner)
-            self._ensure_open()
-
-    def _tasks(self) -> list[int]:
-        """A thread whose starter is unknown counts as part of the last task or owner to call."""
-        numbers = _strands.numbers()
-        if is_own := _strands.principal() in (None, self._blocking_owner):
-            self._last_task = numbers
-        starters = _strands.numbers_at_submission(self._blocking_owner)
-        if self._one_by_one and self._blocking_owner:
-            numbers += self._one_by_one.owners_numbers(is_own, is_its_job=starters is not None)
-        return list(dict.fromkeys((self._last_task if starters is None else starters) + numbers))
+    async def _depart(self) -> list[int]:
+        """Returns the labels of a call, which must be sent and tracked without another `await`."""
+        has_queued = bool(self._turn and self._turn.locked())
+        if self._turn:
+            async with self._in_time():
+                await self._turn.acquire()
+            try:
+                self._ensure_open()
+            except Exception:
+                self._turn.release()
+                raise
+        return self._flows.sender.send(self._flow or 0, has_queued)
 
     @must_start
     async def confirm(self) -> None:
@@ -204,7 +222,7 @@ class AsyncCaller:
         async with self._in_time():
             positional, named = await complete_async(args, kwargs)
         exchange = Exchange(send, positional, named, self._doom)
-        received = await self.carry(exchange.run_async, Received.receipt, Received.digest)
+        received = await self._carry(exchange.run_async, Received.receipt, Received.digest)
         return cast(R, received.unwrap(self._doom))
 
     @must_finish
@@ -230,6 +248,14 @@ class AsyncCaller:
         before it lets a response go, which no second run can. To save that time pass `digest`,
         which finds what the handler got from `Call.digest_response`.
         """
+        return await self._carry(send, receipt, digest)
+
+    async def _carry(
+        self,
+        send: Callable[[str], Awaitable[T]],
+        receipt: Callable[[T], str | None],
+        digest: Callable[[T], str | None] | None,
+    ) -> T:
         token = await self._issue(digest is not None)
         try:
             with self._sending():
@@ -271,7 +297,7 @@ class AsyncCaller:
 
     @contextmanager
     def _sending(self) -> Iterator[None]:
-        outer = _sender.set(self)
+        outer = _sender.set(self._flows)
         try:
             yield
         finally:
@@ -279,14 +305,14 @@ class AsyncCaller:
 
     async def _issue(self, compares_digest: bool) -> Token:
         self._ensure_open()
-        await self._await_turn()
         self._recall_abandoned()
+        tasks = await self._depart()
         txn, secret = id_to_wire(self._txn), new_secret(compares_digest)
         tag, returned = self._link.expect()
         token = Token(self._link, local.Recall(txn=txn, secret=secret), self._track(returned))
         returned.add_done_callback(lambda _: self._judge(token))
         issue = local.Issue(returned_tag=tag, txn=txn, secret=secret, within=self._within)
-        issue.tasks.extend(self._tasks())
+        issue.tasks.extend(tasks)
         try:
             async with self._in_time():
                 token.text = (await answer(self._link.ask(issue))).token
@@ -350,6 +376,9 @@ class AsyncCaller:
 
     def _note_return(self, returned: asyncio.Future[Any]) -> None:
         self._outstanding.discard(returned)
+        self._flows.sender.end(self._flow or 0)
+        if self._turn:
+            self._turn.release()
         if isinstance(notice := returned.result(), local.Returned):
             result = notice.result
             self._has_changed |= result.HasField("reply") and not result.changed_nothing
@@ -363,7 +392,7 @@ class AsyncCaller:
             case "rejected":
                 raise Rejected(result.rejected)
             case "aborted":
-                raise self._abort or abort_from_wire(result.aborted)
+                raise self._abort or self._flows.explain(abort_from_wire(result.aborted))
         raise Vetoed("a server's answer was empty")
 
     def _ensure_at_home(self) -> None:
@@ -382,7 +411,7 @@ class AsyncCaller:
         if self._abort:
             raise self._abort
         self._operations.watch(asyncio.current_task())
-        if _sender.get() is self:
+        if _sender.get() is self._flows:
             raise Refused(
                 "a request must be complete before it gets its token: "
                 "call and read before `carry`, not inside its `send`"

@@ -2,14 +2,23 @@
 
 from ._id import TxnId
 
-#: A transaction, and the number of its call.
-_Call = tuple[TxnId, int | None]
+#: A transaction, the number of its call, and that of the handler's flow.
+_Call = tuple[TxnId, int | None, int]
 
 class Hurdle:
     """What an operation waits for. It can be a key of a dictionary."""
 
 class Wait(Exception):
     """The operation did nothing. Try it again once `poll` has given the hurdle in `args[0]`."""
+
+class Sender:
+    """Labels the calls of one owner or handler. It begins with flow 0."""
+
+    def __init__(self, handler: tuple[int, int] | None, is_successor: bool) -> None: ...
+    def add_flow(self) -> int: ...
+    def create(self, flow: int) -> None: ...
+    def send(self, flow: int, has_queued: bool) -> list[int]: ...
+    def end(self, flow: int) -> None: ...
 
 class _Machine:
     def poll(self) -> tuple[bytes, list[Hurdle], float | None]:
@@ -19,15 +28,24 @@ class _Machine:
         """An operation has stopped waiting."""
 
 class LockTable(_Machine):
+    def __init__(self, host: int) -> None: ...
     def holds(self, txn: TxnId, key: bytes, exclusive: bool) -> bool: ...
     def acquire(
         self, txn: TxnId, age: int, marks: int, key: bytes, exclusive: bool
     ) -> Hurdle | None: ...
     def begin_call(
-        self, txn: TxnId, call: int, parent: int | None, timeout_ms: int | None
+        self,
+        txn: TxnId,
+        call: int,
+        parent: int | None,
+        timeout_ms: int | None,
+        callers: list[int],
+        tasks: list[int],
     ) -> None: ...
     def end_call(self, txn: TxnId, call: int) -> None: ...
-    def take_turn(self, txn: TxnId, call: int, key: bytes, exclusive: bool) -> Hurdle | None: ...
+    def take_turn(
+        self, txn: TxnId, call: int, flow: int, key: bytes, exclusive: bool
+    ) -> Hurdle | None: ...
     def restore(self, txn: TxnId, key: bytes) -> bool: ...
     def count(self, txn: TxnId) -> int: ...
     def release(self, txn: TxnId) -> None: ...
@@ -45,19 +63,20 @@ class Store(_Machine):
     """Its operations raise `Wait`, `Rejected` or an `Aborted`. Its own questions have the tag 1."""
 
     has_voted_volatile: bool
-    def __init__(self, name: str, recoverable: bool, coordinator_log: bool) -> None: ...
+    def __init__(self, name: str, recoverable: bool, coordinator_log: bool, host: int) -> None: ...
     def is_serving(self) -> bool: ...
     def feed(
         self, data: bytes
     ) -> list[
         bytes
-        | tuple[tuple[int, int, int], int, int, bool, int, int, bytes, str | None]
+        | tuple[tuple[int, int, int], int, int, bool, int, int, bytes, str | None, int]
         | tuple[tuple[int, int, int]]
     ]:
         """Takes bytes from the daemon, and returns what is left to do, in order.
 
         That is a frame for the link; or a call's transaction, age, number, lateness, marks,
-        timeout, request and traceparent; or a transaction alone, whose handlers must stop.
+        timeout, request, traceparent and number of callers; or a transaction alone, whose
+        handlers must stop.
         """
 
     def reply(self, txn: TxnId, call: int, result: bytes) -> None:

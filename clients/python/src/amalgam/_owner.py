@@ -20,9 +20,9 @@ from ._errors import (
     is_race,
     is_transient,
 )
+from ._flows import Flows
 from ._id import TxnId, id_to_wire
 from ._identity import Receipts
-from ._lineage import OneByOne
 from ._link import Link, Path, answer, pauses, socket_path
 from ._once import Once, OnceOptions
 from ._runtime import running_loop
@@ -67,7 +67,7 @@ class Retries:
 
     def note(self, tx: AsyncTransaction) -> None:
         self.tx, tx._is_retried = tx, True
-        tx._one_by_one = OneByOne() if self._has_raced else None
+        tx._turn = asyncio.Lock() if self._has_raced else None
 
     def pause_after(self, error: Exception) -> float:
         """Raises `error` unless another try is safe, and worth it."""
@@ -146,6 +146,7 @@ class AsyncHost:
     ) -> AbstractAsyncContextManager[AsyncTransaction]:
         """One try. It aborts if the block raises, and otherwise has committed when the block ends.
 
+        An exception leaves the block only once what it read is confirmed, or else as a `Transient`.
         If the daemon is lost in mid-commit, this waits to learn the outcome. So it raises an
         `Aborted`, or `OutcomeUnknown` when patience runs out. A retry by hand passes the first
         try's `age`, so that it does not lose every deadlock. One that `can_yield` has tries to
@@ -172,16 +173,12 @@ class AsyncHost:
             try:
                 async with self._block(retries.begin(self)) as tx:
                     retries.note(tx)
-                    try:
-                        if once and (found := await once.find(tx)):
-                            return cast(T, found[0])
-                        result = await awaited("work", work(tx))
-                        if once:
-                            await once.keep(tx, result)
-                        return result
-                    except Exception as error:
-                        await tx._confirm_grounds(error)
-                        raise
+                    if once and (found := await once.find(tx)):
+                        return cast(T, found[0])
+                    result = await awaited("work", work(tx))
+                    if once:
+                        await once.keep(tx, result)
+                    return result
             except Exception as error:
                 await asyncio.sleep(retries.pause_after(error))
                 if once:
@@ -299,7 +296,11 @@ class AsyncHost:
         try:
             if tx._link.needs_ids_early:
                 await tx._prove_id()
-            yield tx
+            try:
+                yield tx
+            except Exception as error:
+                await tx._confirm_grounds(error)
+                raise
             await tx._finish()
         finally:
             tx._drop()
@@ -311,9 +312,10 @@ class AsyncHost:
             begun = await ask_to_own(link, request)
         if isinstance(begun, local.Finished):
             raise abort_from_wire(begun.abort)
+        flows = Flows(None, is_successor=isinstance(request, local.TakeOver))
         if begun.HasField("timeout_ms"):
             deadline = deadline_after(begun.timeout_ms / 1000)
-        tx = AsyncTransaction(self, link, begun, deadline)
+        tx = AsyncTransaction(self, link, begun, deadline, flows)
         # No token of a hand-over is given before the id is proved.
         tx._identity.is_proved = isinstance(request, local.TakeOver)
         return tx

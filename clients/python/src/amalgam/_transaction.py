@@ -4,7 +4,6 @@ import asyncio
 import secrets
 from typing import TYPE_CHECKING, Any
 
-from . import _strands
 from ._bridge import Bridge
 from ._caller import AsyncCaller
 from ._errors import (
@@ -20,6 +19,7 @@ from ._errors import (
     abort_from_wire,
     is_transient,
 )
+from ._flows import Flows
 from ._id import TxnId, id_from_wire, id_to_wire
 from ._identity import Identity
 from ._link import Link, answer
@@ -43,13 +43,14 @@ class AsyncTransaction(AsyncCaller):
 
     _deadline: float
 
-    def __init__(self, host: "AsyncHost", link: Link, begun: local.Begun, deadline: float) -> None:
-        super().__init__(link, id_from_wire(begun.txn), begun.age, deadline=deadline)
+    def __init__(
+        self, host: "AsyncHost", link: Link, begun: local.Begun, deadline: float, flows: Flows
+    ) -> None:
+        super().__init__(link, id_from_wire(begun.txn), begun.age, flows=flows, deadline=deadline)
         #: How many of its checkpoints are known to have committed.
         self.checkpoints = 0
         self._owner = host
-        self._operations.root = asyncio.current_task()
-        _strands.begin()
+        self._operations.root = flows.root = asyncio.current_task()
         #: Set once the owner has made its last request: what another would have to raise.
         self._ending: Error | None = None
         self._is_handed_over = False
@@ -233,6 +234,7 @@ class AsyncTransaction(AsyncCaller):
         return notice
 
     def _drop(self) -> None:
+        self._flows.close()
         self._is_over = True
         if not self._ending:
             self._ending = Requested("its block has ended")

@@ -7,13 +7,14 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import suppress
 from typing import Any, TypeVar, cast
 
-from . import _strands
 from ._errors import Vetoed
 from ._lineage import between
 
 F = TypeVar("F", bound=Callable[..., Coroutine[Any, Any, Any]])
 
 _KEPT_MIN = 32
+#: The methods that make a call.
+_CALLS = ("call", "carry", "request")
 #: In Python 3.14 a cancelled `shield` leaves this on its task. It takes the error, only to log it.
 _LOG_ON_EXCEPTION: Any = getattr(asyncio.tasks, "_log_on_exception", None)
 
@@ -105,13 +106,15 @@ def must_finish(method: F) -> F:
 
 
 def _tracked(method: F, must_finish: bool) -> F:
-    is_call = method.__name__ in _strands.CALLS
+    is_call = method.__name__ in _CALLS
 
     @functools.wraps(method)
     def track(self: Any, /, *args: Any, **kwargs: Any) -> Coroutine[Any, Any, Any]:
-        if is_call and asyncio._get_running_loop():
-            _strands.expect_call(self._operations.root)
-        operation = method(self, *args, **kwargs)
+        # It belongs to the flow that creates it, although `gather` runs it in a task of its own.
+        handle = self._in_flow()
+        operation = method(handle, *args, **kwargs)
+        if is_call:
+            handle._flows.sender.create(handle._flow or 0)
         self._operations.add(operation, must_finish)
         return operation
 

@@ -111,7 +111,7 @@ impl Yard {
 
 /// Starts a call, written as `HOST SERVER REQUEST`.
 pub fn ask(txn: &Transaction, call: &str) -> Pending {
-    let (caller, call) = (amalgam::Caller::clone(txn), call.to_owned());
+    let (caller, call) = (txn.shared(), call.to_owned());
     tokio::spawn(async move { pass_on(&caller, &call).await })
 }
 

@@ -274,13 +274,14 @@ pub async fn connect(address: &str) -> Client {
 
 /// Runs each line as a statement, and replies with the last text that one returned. A line may also
 /// be `reject`, `lock` a name, or start with `ignoring` its error or `dropping` it while it runs, or
-/// with `carrying` a token meanwhile, or with `unlocked`.
+/// with `carrying` a token meanwhile, or with `unlocked`, or with `cloning` its handle first.
 pub async fn obey(mut txn: Sql, request: Bytes) -> Result<Bytes> {
     let mut reply = String::new();
     for line in str::from_utf8(&request).unwrap().lines() {
         match line.split_once(' ').unwrap_or((line, "")) {
             ("reject", _) => return Err(Error::rejected("as you wish")),
             ("lock", name) => txn.lock(name).await?,
+            ("cloning", rest) => _ = txn.clone().execute(rest, &[]).await?,
             ("ignoring", rest) => _ = txn.execute(rest, &[]).await,
             ("carrying", rest) => {
                 _ = txn.shared().carry(|_| txn.execute(rest, &[]), |_, _| false).await??

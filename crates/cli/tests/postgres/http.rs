@@ -210,9 +210,9 @@ async fn a_visit_is_one_call_however_often_it_is_turned_into_sql() {
     let mut fleet = Fleet::start(2).await;
     let (door, _) = serve(&mut fleet).await;
     let mut txn = fleet.begin().await;
-    let mut owner = Caller::clone(&txn);
+    let mut owner = txn.shared();
     let work = async move |visit: Visit<Postgres>| {
-        Sql::from(visit.clone()).query(&get(0), &[]).await?;
+        Sql::from(visit.shared()).query(&get(0), &[]).await?;
         owner.call(0, "web", bump(0)).await?;
         Sql::from(visit).execute("UPDATE cells SET n = 1 WHERE id = 0", &[]).await
     };

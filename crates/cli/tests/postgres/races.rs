@@ -46,16 +46,13 @@ impl Relay {
     }
 }
 
-async fn both(txn: &Caller, [one, other]: &[String; 2]) -> Result<()> {
-    tokio::try_join!(
-        txn.shared().call(3, "relay", one.clone()),
-        txn.shared().call(3, "relay", other.clone())
-    )
-    .map(drop)
+async fn both(mut txn: Caller, [one, other]: &[String; 2]) -> Result<()> {
+    tokio::try_join!(txn.call(3, "relay", one.clone()), txn.call(3, "relay", other.clone()))
+        .map(drop)
 }
 
 #[tokio::test]
-async fn parallel_handlers_that_overwrite_what_the_other_has_written_are_vetoed() {
+async fn parallel_handlers_that_change_what_the_other_has_used_are_vetoed() {
     let (fleet, relay) = Relay::start().await;
     let (row, scan) = (&*get(0), "SELECT sum(n)::text FROM cells");
     let upsert = "INSERT INTO cells VALUES (99, $) ON CONFLICT (id) DO UPDATE SET n = excluded.n";
@@ -67,16 +64,20 @@ async fn parallel_handlers_that_overwrite_what_the_other_has_written_are_vetoed(
         (scan, [upsert; 2], true),
         (row, [&*format!("{row};{SET}"); 2], true),
         (row, ["UPDATE cells SET n = coalesce($, n) WHERE id = 0"; 2], true),
-        (row, [&*bump(0); 2], false),
-        (row, ["UPDATE cells SET n = n + 1, at = now() WHERE id = 0"; 2], false),
-        (row, [&*format!("{row}\n{SET}\n{SET}"); 2], false),
-        (row, [SET, "UPDATE cells SET note = $ WHERE id = 0"], false),
-        (scan, [SET, "UPDATE cells SET n = $ WHERE id = 1"], false),
-        (scan, [&unkeyed(0), &unkeyed(1)], false),
-        (&get(1), [SET; 2], false),
+        (row, ["UPDATE cells SET n = $ WHERE id < 1"; 2], true),
+        (row, [&*bump(0); 2], true),
+        (row, [&*format!("{row}\n{SET}\n{SET}"); 2], true),
+        (row, [SET, "UPDATE cells SET note = $ WHERE id = 0"], true),
+        (scan, [SET, "UPDATE cells SET n = $ WHERE id = 1"], true),
+        (scan, [&unkeyed(0), &unkeyed(1)], true),
+        (&get(1), [SET; 2], true),
+        (&get(1), [&*bump(0); 2], false),
+        (&get(1), [SET, "INSERT INTO cells VALUES (98, $)"], false),
+        (&get(1), ["INSERT INTO cells VALUES (98, $)", "INSERT INTO cells VALUES (99, $)"], false),
     ] {
         relay.reads.send_replace(0);
-        let ended = both(&*fleet.begin().await, &writes.map(|it| format!("{read}\n{it}"))).await;
+        let txn = fleet.begin().await;
+        let ended = both(txn.clone(), &writes.map(|it| format!("{read}\n{it}"))).await;
         if ended.clone().map_err(|it| it.reason()).err()
             != is_vetoed.then_some(Some(Reason::Vetoed))
         {
@@ -90,7 +91,7 @@ async fn parallel_handlers_that_overwrite_what_the_other_has_written_are_vetoed(
 async fn transact_makes_handlers_that_have_raced_for_a_row_one_by_one() {
     let (fleet, _) = Relay::start().await;
     let requests = &[(); 2].map(|()| format!("{}\n{SET}", get(0)));
-    fleet.hosts[0].transact(|txn| async move { both(&txn, requests).await }).await.unwrap();
+    fleet.hosts[0].transact(|txn| async move { both(txn, requests).await }).await.unwrap();
     assert_eq!(fleet.read(1, 0).await, 2);
 }
 
@@ -106,25 +107,23 @@ async fn one_task_may_write_a_row_twice_after_two_parallel_reads() {
     assert_eq!(fleet.read(1, 0).await, 2);
 }
 
-// Known issue: journal/bugs/parallel-tasks-race-between-their-calls.md
 #[tokio::test]
-#[should_panic(expected = "an update is lost")]
 async fn futures_whose_reads_of_a_row_overlap_lose_no_update() {
     let (fleet, both_have_read) = (Fleet::start(2).await, tokio::sync::Barrier::new(2));
     let txn = fleet.begin().await;
-    let count_up = async || {
+    let count_up = async |txn: Caller| {
         let read: u64 = sql(&txn, 1, &get(0)).await?.parse().unwrap();
         both_have_read.wait().await;
         sql(&txn, 1, &SET.replace('$', &(read + 1).to_string())).await
     };
-    assert!(tokio::try_join!(count_up(), count_up()).is_err(), "an update is lost");
+    let error = tokio::try_join!(count_up(txn.clone()), count_up(txn.clone())).unwrap_err();
+    assert!(error.to_string().contains("both use the rows of `UPDATE cells"), "{error}");
 }
 
-// Known issue: journal/bugs/parallel-tasks-race-between-their-calls.md
 #[tokio::test]
-#[should_panic(expected = "an update is lost")]
-async fn parallel_handlers_lose_no_update_of_a_row_that_no_key_names() {
-    let (fleet, _) = Relay::start().await;
-    let requests = [(); 2].map(|()| format!("{}\nUPDATE cells SET n = $ WHERE id < 1", get(0)));
-    assert!(both(&*fleet.begin().await, &requests).await.is_err(), "an update is lost");
+async fn two_flows_of_one_handler_lose_no_update_of_a_row() {
+    let fleet = Fleet::start(2).await;
+    let lines = format!("{}\ncloning {}\n{}", get(0), bump(0), SET.replace('$', "1"));
+    let error = sql(&*fleet.begin().await, 1, &lines).await.unwrap_err();
+    assert!(error.to_string().contains("flows 0 and 1 of a handler at depth 1"), "{error}");
 }

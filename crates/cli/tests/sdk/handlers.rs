@@ -29,7 +29,7 @@ async fn a_write_that_a_commit_shows_survives_a_restart() {
             return Ok(txn.get(key).await?.unwrap_or_default());
         }
         let tasks = (1..=4).map(|task| {
-            let (mut txn, key, runtime) = (txn.clone(), request.clone(), Handle::current());
+            let (mut txn, key, runtime) = (txn.shared(), request.clone(), Handle::current());
             let work = async move {
                 for count in 0..task * 500 {
                     txn.put(&key, format!("{task}:{count}")).await?;

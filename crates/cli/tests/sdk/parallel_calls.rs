@@ -64,7 +64,7 @@ async fn fleet_with_a_cell() -> Fleet {
             if request == "both" {
                 return Ok(tokio::try_join!(it.call(1, "up", ""), it.call(1, "up", ""))?.0);
             }
-            let next = next_count(&it).await?;
+            let next = next_count(&mut it).await?;
             if shared.0.fetch_add(1, Relaxed) < 2 {
                 shared.1.wait().await;
             }
@@ -78,8 +78,8 @@ async fn fleet_with_a_cell() -> Fleet {
     fleet
 }
 
-async fn next_count(txn: &Caller) -> Result<Bytes> {
-    Ok(vec![txn.shared().call(2, "cell", "").await?[0] + 1].into())
+async fn next_count(txn: &mut Caller) -> Result<Bytes> {
+    Ok(vec![txn.call(2, "cell", "").await?[0] + 1].into())
 }
 
 #[tokio::test]
@@ -99,46 +99,91 @@ async fn a_handlers_calls_that_have_raced_go_one_by_one_in_the_retry() {
     assert_eq!(fleet.call(2, "cell", "").await, "2");
 }
 
+fn assert_clash<T: std::fmt::Debug>(result: Result<T>) {
+    let error = result.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Vetoed));
+    assert!(error.to_string().contains("flows 0 and 1 of"), "{error}");
+}
+
+async fn peek_and_write(mut txn: Caller) -> Result<Bytes> {
+    let next = txn.call(1, "up", "peek").await?;
+    txn.call(2, "cell", next).await
+}
+
 #[tokio::test]
 async fn futures_whose_reads_overlap_lose_no_update() {
     let fleet = fleet_with_a_cell().await;
-    let txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
-    let count_up =
-        async || txn.shared().call(2, "cell", txn.shared().call(1, "up", "peek").await?).await;
-    let error = tokio::try_join!(count_up(), count_up()).unwrap_err();
-    assert_eq!(error.reason(), Some(Reason::Vetoed));
-}
-
-#[tokio::test]
-async fn futures_whose_reads_overlap_lose_no_update_in_the_retry_of_transact() {
-    let fleet = fleet_with_a_cell().await;
-    let both = async |txn: Caller| {
-        let count_up =
-            async || txn.shared().call(2, "cell", txn.shared().call(1, "up", "peek").await?).await;
-        tokio::try_join!(count_up(), count_up())
-    };
+    let both =
+        async |txn: Caller| tokio::try_join!(peek_and_write(txn.clone()), peek_and_write(txn));
     let error = fleet.hosts[0].with_timeout(LIMIT).transact(both).await.unwrap_err();
     assert_eq!(error.reason(), Some(Reason::Vetoed));
+    assert!(error.to_string().contains("`shared()`"), "{error}");
     assert_eq!(fleet.call(2, "cell", "").await, "0");
 }
 
-// Known issue: journal/bugs/parallel-tasks-race-between-their-calls.md
 #[tokio::test]
-#[should_panic(expected = "an update is lost")]
 async fn futures_whose_calls_do_not_overlap_lose_no_update() {
     let fleet = fleet_with_a_cell().await;
-    let txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
-    let step = Barrier::new(2);
+    let mut txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
+    let (step, mut beside) = (Barrier::new(2), txn.clone());
     let slow = async {
-        let next = next_count(&txn).await?;
+        let next = next_count(&mut txn).await?;
         step.wait().await;
         step.wait().await;
-        txn.shared().call(2, "cell", next).await
+        txn.call(2, "cell", next).await
     };
     let quick = async {
         step.wait().await;
-        txn.shared().call(2, "cell", next_count(&txn).await?).await?;
+        let next = next_count(&mut beside).await?;
+        beside.call(2, "cell", next).await?;
         Ok(step.wait().await)
     };
-    assert!(tokio::try_join!(slow, quick).is_err(), "an update is lost");
+    assert_clash(tokio::try_join!(slow, quick));
+}
+
+#[tokio::test]
+async fn the_clones_of_a_shared_handle_are_one_flow_with_it() {
+    let fleet = fleet_with_a_cell().await;
+    let mut txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
+    let (next, shared) = (next_count(&mut txn).await.unwrap(), txn.shared());
+    let mut clone = shared.clone();
+    tokio::spawn(async move { clone.call(2, "cell", next).await }).await.unwrap().unwrap();
+    let mut heir = txn.checkpoint().await.unwrap();
+    let next = next_count(&mut heir).await.unwrap();
+    heir.call(2, "cell", next).await.unwrap();
+    heir.commit().await.unwrap();
+    assert_eq!(fleet.call(2, "cell", "").await, "2");
+}
+
+#[tokio::test]
+async fn two_futures_of_one_handler_lose_no_update() {
+    let fleet = Fleet::start(&[]).await;
+    let count_up = async |mut it: Access| {
+        let count = it.get_for_update("n").await?.map_or(0, |it| it[0]);
+        tokio::task::yield_now().await;
+        it.put("n", [count + 1]).await
+    };
+    let handle = move |it: Access, _| async move {
+        tokio::try_join!(count_up(it.clone()), count_up(it)).map(|_| Bytes::new())
+    };
+    tokio::spawn(store::serve(fleet.cluster.socket(1), "two", Durability::Volatile, handle));
+    fleet.wait_for_server(1, "two").await;
+    let error = fleet.hosts[0].transact(|mut txn| txn.call(1, "two", "")).await.unwrap_err();
+    assert!(error.to_string().contains("of a handler at depth 1 both use \"n\""), "{error}");
+}
+
+#[tokio::test]
+async fn a_second_flow_is_vetoed_at_a_servers_own_lock() {
+    let fleet = Fleet::start(&[]).await;
+    let recover = |start: Start| ready(Ok(Tally(start.waits, 0.into())));
+    tokio::spawn(amalgam::server::serve(
+        fleet.cluster.socket(1),
+        "tally",
+        Style::Standard,
+        recover,
+    ));
+    fleet.wait_for_server(1, "tally").await;
+    let mut txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
+    txn.call(1, "tally", "").await.unwrap();
+    assert_clash(txn.clone().call(1, "tally", "").await);
 }

@@ -2,16 +2,13 @@
 
 use std::{collections::BTreeMap, iter::successors};
 
-use amalgam_wire::{HostId, UNNAMED_TASK, peer::Ancestor};
+use amalgam_wire::{
+    HostId, UNNAMED_TASK,
+    flows::{CALLERS_MAX, Label, TASKS_MAX, handler_number},
+    peer::Ancestor,
+};
 
 use super::call::Caller;
-
-/// From this protocol on, no host drops a lineage.
-pub(super) const LINEAGE_SINCE: u32 = 11;
-
-/// Beyond so many ancestors, only the innermost of each host is kept.
-const WHOLE_MAX: usize = 16;
-const TASKS_MAX: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Lineages {
@@ -21,37 +18,34 @@ pub(super) struct Lineages {
     arriving: Lineage,
 }
 
-/// Both are outermost first.
+/// Both are outermost first. Beyond [`CALLERS_MAX`] ancestors, only the innermost of each host is kept.
 #[derive(Clone, Default)]
 struct Lineage {
     ancestors: Vec<Ancestor>,
     tasks: Vec<u64>,
-    /// A host of an earlier release may have dropped some.
-    is_cut: bool,
 }
 
 impl Lineages {
-    pub fn expect(&mut self, ancestors: &[Ancestor], tasks: &[u64], is_cut: bool) {
+    pub fn expect(&mut self, ancestors: &[Ancestor], tasks: &[u64]) {
         let tasks = tasks[..tasks.len().min(TASKS_MAX)].to_vec();
-        self.arriving = Lineage { ancestors: ancestors.to_vec(), tasks, is_cut };
+        self.arriving = Lineage { ancestors: ancestors.to_vec(), tasks };
     }
 
     /// `is_parallel` says that the same owner or handler has another call outstanding.
     pub fn add(&mut self, host: HostId, call: u64, caller: Caller, is_parallel: bool) {
         let arriving = std::mem::take(&mut self.arriving);
+        // A caller that labels its calls says itself which of them overlap.
+        let is_parallel =
+            is_parallel && !arriving.tasks.iter().any(|&it| Label::decode(it).is_some());
         let mut lineage = match (caller, caller.within()) {
             (Caller::Token(token), _) => {
                 self.by_call.get(&token.sequence).cloned().unwrap_or_default()
             }
             (_, Some(call)) => {
-                let (outer, inner) = self.of(call).split_at(self.of(call).len().min(WHOLE_MAX));
+                let (outer, inner) = self.of(call).split_at(self.of(call).len().min(CALLERS_MAX));
                 let kept = outer.iter().chain(inner.iter().filter(|it| it.host != host));
                 let ancestors = kept.copied().chain([Ancestor { host, call }]).collect();
-                Lineage {
-                    ancestors,
-                    tasks: [self.tasks(call), &arriving.tasks].concat(),
-                    is_cut: self.is_cut(call),
-                }
+                Lineage { ancestors, tasks: [self.tasks(call), &arriving.tasks].concat() }
             }
             (Caller::Peer { .. } | Caller::Session { .. }, None) => arriving,
             (_, None) => return,
@@ -60,7 +54,7 @@ impl Lineages {
             lineage.tasks.push(UNNAMED_TASK);
         }
         lineage.tasks.truncate(TASKS_MAX);
-        if lineage.is_cut || !lineage.ancestors.is_empty() || !lineage.tasks.is_empty() {
+        if !lineage.ancestors.is_empty() || !lineage.tasks.is_empty() {
             self.by_call.insert(call, lineage);
         }
     }
@@ -73,18 +67,14 @@ impl Lineages {
         self.by_call.get(&call).map_or(&[], |it| &it.ancestors)
     }
 
-    pub fn is_cut(&self, call: u64) -> bool {
-        self.by_call.get(&call).is_some_and(|it| it.is_cut)
-    }
-
     pub fn tasks(&self, call: u64) -> &[u64] {
         self.by_call.get(&call).map_or(&[], |it| &it.tasks)
     }
 
     /// A number for each of the call's outermost ancestors.
     pub fn callers(&self, call: u64) -> Vec<u64> {
-        let number = |it: &Ancestor| it.call ^ u64::from(it.host).reverse_bits();
-        self.of(call).iter().take(WHOLE_MAX).map(number).collect()
+        let number = |it: &Ancestor| handler_number(it.host, it.call);
+        self.of(call).iter().take(CALLERS_MAX).map(number).collect()
     }
 
     /// The call's ancestors on this host, innermost first. Their numbers fall, whatever a peer has said.

@@ -126,10 +126,9 @@ fn a_host_whose_answers_queue_for_seconds_fails_its_work_and_takes_more_once_the
     stage.transact(owner, &[store]);
 }
 
-// Known issue: journal/bugs/lost-lock-hides-an-earlier-commit.md
+// A bound: journal/bugs/lost-lock-hides-an-earlier-commit.md
 #[test]
-#[should_panic(expected = "it sees the later commit, and has missed the earlier")]
-fn an_owner_that_has_lost_a_lock_sees_commits_in_the_order_of_real_time() {
+fn an_owner_that_has_lost_a_lock_may_miss_an_earlier_commit_but_cannot_confirm() {
     let mut scene = Scene::having_read_x(Cast {
         servers: Servers::Plain,
         is_warm: true,
@@ -142,8 +141,9 @@ fn an_owner_that_has_lost_a_lock_sees_commits_in_the_order_of_real_time() {
         scene.commit_at(owner, txn, &[server]);
     }
     scene.try_call(scene.txn, scene.reader, None, scene.y);
-    let is_shown = scene.wait_for_return(scene.reader).is_ok();
-    assert!(!is_shown, "it sees the later commit, and has missed the earlier");
+    assert_eq!(scene.wait_for_return(scene.reader), Ok(()), "it sees the later commit");
+    scene.confirm(scene.reader, None);
+    assert_eq!(scene.wait_for_return(scene.reader), Err(Reason::Failure));
 }
 
 #[test]

@@ -969,25 +969,6 @@ fn no_rollback_changes_what_is_said_of_a_reader() {
 }
 
 #[test]
-fn a_call_has_its_lineage_before_an_upgrade_is_final_unless_a_host_has_dropped_it() {
-    for is_dropped in [false, true] {
-        let mut stage = Stage::with(4, |it| it.placement = it.placement.clone().with_protocol(10));
-        let (owner, outer, inner) = (stage.owner(0), stage.server(1, "a"), stage.server(2, "b"));
-        let txn = stage.begin(owner);
-        stage.lose(|from, _, message| from == 0 && matches!(message, Message::Call(_)));
-        stage.send_call(owner, None, txn, outer);
-        if let (.., Message::Call(call)) = &mut stage.lost[0] {
-            call.has_lineage.take_if(|_| is_dropped);
-        }
-        stage.heal();
-        stage.deliver_lost();
-        let call = hears!(stage, outer, Invoke).call;
-        stage.send_call(outer, Some(call), txn, inner);
-        assert_eq!(hears!(stage, inner, Invoke).has_lineage(), !is_dropped);
-    }
-}
-
-#[test]
 fn users_who_fill_a_server_together_keep_no_other_user_out() {
     use amalgam_wire::local::{Call, Notice};
 

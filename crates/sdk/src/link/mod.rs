@@ -20,7 +20,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    TxnId, VERSION, Vote,
+    HostId, TxnId, VERSION, Vote,
     frame::Framed,
     local::{Cancel, Hello, Notice, Refused, Request, Welcome},
 };
@@ -60,6 +60,7 @@ struct State {
     is_expelled: bool,
     /// The term in which its cluster began, if that was restored or rescued.
     first_term: u64,
+    host: HostId,
 }
 
 struct Question {
@@ -141,6 +142,7 @@ impl Link {
         let first = socket.run(|_, notices| notices.pop_front().map_or(Poll::Pending, Poll::Ready));
         match first.await? {
             Notice::Welcome(welcome) => {
+                link.state().host = welcome.host;
                 link.state().first_term = welcome.restored_in().max(welcome.rescued_in());
                 Ok((link, socket, welcome))
             }
@@ -223,6 +225,10 @@ impl Link {
     /// Whether the transaction is from before its cluster's restore or rescue.
     pub fn is_from_former_cluster(&self, txn: TxnId) -> bool {
         txn.term < self.state().first_term
+    }
+
+    pub fn host(&self) -> HostId {
+        self.state().host
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

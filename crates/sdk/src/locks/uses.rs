@@ -45,7 +45,7 @@ impl<'a> Keys<'a> {
         }
     }
 
-    fn bounds(self) -> (Bound<&'a Bytes>, Bound<&'a Bytes>) {
+    pub fn bounds(self) -> (Bound<&'a Bytes>, Bound<&'a Bytes>) {
         let end = match self {
             Self::One(key) => Included(key),
             Self::Range(range) => range.end.as_ref().map_or(Unbounded, Excluded),

@@ -28,8 +28,8 @@ pub use self::{effect::Effect, once::Once, transaction::Transaction};
 use crate::{
     Caller, Error, Result,
     backoff::Backoff,
+    flows::RACE,
     link::{Link, lock, unexpected},
-    store::RACE,
 };
 
 /// How long the daemon has for an answer that no transaction's deadline covers. An outcome may take
@@ -116,6 +116,12 @@ impl Host {
         Self { can_yield, ..self.clone() }
     }
 
+    /// A clone in whose transactions the owner and each handler have one call outstanding at a time. That is
+    /// for a retry by hand after a veto that begins with [`RACE`], as [`Self::transact`] makes by itself.
+    pub fn with_calls_one_by_one(&self, has_raced: bool) -> Self {
+        Self { has_raced, ..self.clone() }
+    }
+
     /// A clone whose transactions have this label, which `amalgam txn`, `amalgam slow` and traces
     /// show. The daemon keeps its first 128 bytes.
     pub fn with_label(&self, label: impl AsRef<str>) -> Self {
@@ -168,14 +174,13 @@ impl Host {
     {
         let started = Instant::now();
         let mut backoff = Backoff::new();
-        let (mut age, mut has_raced) = (None, false);
+        let (mut age, mut has_raced) = (None, self.has_raced);
         loop {
-            let host =
-                Self { has_raced, ..self.with_yielding(started.elapsed() < self.patience / 2) };
+            let host = self.with_yielding(started.elapsed() < self.patience / 2);
+            let host = Self { has_raced, ..host };
             let begun = host.begin_aged(age).await;
             // Even if it was refused, the next try is a retry.
             age = begun.as_ref().map(|txn| txn.age()).ok().or(age).or(Some(NEVER_BEGUN));
-            begun.iter().filter(|_| has_raced).for_each(|txn| txn.call_one_by_one());
             match async { self.finish(begun?, &mut work).await }.await {
                 Err(Error::Aborted(abort))
                     if abort.detail.starts_with(RACE)
@@ -264,7 +269,11 @@ impl Host {
             traceparent: self.traceparent.as_deref().map(Into::into),
         };
         let begin = async { Transaction::begin(self, request, deadline).await };
-        deadline.bound(begin).await.map_err(Error::before_commit)
+        let txn = deadline.bound(begin).await.map_err(Error::before_commit)?;
+        if self.has_raced {
+            txn.call_one_by_one();
+        }
+        Ok(txn)
     }
 
     /// Becomes the owner of a transaction that a process of this host has

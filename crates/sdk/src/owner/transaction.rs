@@ -13,6 +13,7 @@ use amalgam_wire::{
 use super::{Connection, Deadline, Host};
 use crate::{
     Caller, Error, Result,
+    flows::Sender,
     link::{Link, lock, unexpected},
     token,
 };
@@ -46,7 +47,9 @@ impl Transaction {
         match link.ask(|tag| TakeOver { tag, token }).await? {
             Notice::Begun(begun) => {
                 let deadline = Deadline::after(begun.timeout_ms());
-                Ok(Self::new(&host.connection, link, begun, timeout_ms, deadline).proved())
+                let txn = Self::new(&host.connection, link, begun, timeout_ms, deadline).proved();
+                txn.set_sender(Sender::for_successor());
+                Ok(txn)
             }
             other => Err(unexpected(other)),
         }
@@ -103,7 +106,9 @@ impl Transaction {
         match self.give_up(|tag| Checkpoint { tag, txn, timeout_ms }).await? {
             Some(Notice::Begun(heir)) => {
                 let (link, deadline) = (self.link.clone(), Deadline::after(timeout_ms));
-                Ok(Self::new(&self.connection, link, heir, timeout_ms, deadline).proved())
+                let mut heir = Self::new(&self.connection, link, heir, timeout_ms, deadline);
+                heir.inherit_flows(&self);
+                Ok(heir.proved())
             }
             _ => Err(self.unanswered()),
         }

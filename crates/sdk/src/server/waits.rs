@@ -14,6 +14,7 @@ use tokio::{sync::oneshot, time::Instant};
 use crate::{
     Caller, Error, Result,
     caller::call_is_over,
+    flows::KeyRule,
     link::{Link, lock},
     locks::{
         Acquired, Blockers, CallOrder, LockTable, Mode, OwnWaits, Rank, Reporter, Ticket, Turn,
@@ -37,6 +38,8 @@ struct Tables {
     /// The requests for those that wait.
     requests: FxHashMap<TxnId, BTreeMap<Ticket, Request>>,
     order: CallOrder,
+    /// Which flows have taken those locks.
+    flows: FxHashMap<TxnId, KeyRule>,
     /// The calls that wait for a parallel one. Dropping a sender wakes its waiter.
     turns: FxHashMap<(TxnId, u64), Vec<oneshot::Sender<()>>>,
     /// Only a transaction that waits for this server's answer can wait for anything in it.
@@ -135,11 +138,25 @@ impl Waits {
 
     /// Takes an exclusive lock on `key` from a [`LockTable`], until [`Self::unlock`]. Put it in front of
     /// a lock of your own that is much wanted, and its queue is served in our order and kept short.
-    /// Parallel calls of one transaction take turns at it. An abort [dooms](Caller::doom) the transaction.
+    /// Parallel calls of one transaction take turns at it, and a second [flow](crate::flows) is vetoed. An abort [dooms](Caller::doom) the transaction.
     ///
     /// The request is made at once, and not when the future is first polled. It is withdrawn when
     /// the call [is over](Caller::is_over).
     pub fn lock(&self, txn: &mut Caller, key: &[u8]) -> impl Future<Output = Result<()>> + use<> {
+        self.acquire(txn, key, true)
+    }
+
+    /// Like [`Self::lock`], for a key that only keeps a queue short and guards no data. Any flow may take it.
+    pub fn queue(&self, txn: &Caller, key: &[u8]) -> impl Future<Output = Result<()>> + use<> {
+        self.acquire(txn, key, false)
+    }
+
+    fn acquire(
+        &self,
+        txn: &Caller,
+        key: &[u8],
+        guards_data: bool,
+    ) -> impl Future<Output = Result<()>> + use<> {
         let (waits, txn, key) = (self.clone(), txn.shared(), Bytes::copy_from_slice(key));
         let queued = self.request(&txn, key.clone());
         async move {
@@ -149,7 +166,8 @@ impl Waits {
                         .await
                         .map_err(|_| Error::veto("it let go of its locks"))?;
                 }
-                waits.take_turn(&txn, &key).await
+                waits.take_turn(&txn, &key).await?;
+                if guards_data { waits.note_use(&txn, &key) } else { Ok(()) }
             };
             let locked = locked.await;
             if let (Err(Error::Aborted(abort)), false) = (&locked, txn.is_over()) {
@@ -157,6 +175,14 @@ impl Waits {
             }
             locked
         }
+    }
+
+    fn note_use(&self, caller: &Caller, key: &Bytes) -> Result<()> {
+        let (user, mut tables) = (caller.user(), lock(&self.tables));
+        if caller.is_over() {
+            return Err(call_is_over());
+        }
+        Ok(tables.flows.entry(caller.id()).or_default().note(&user, key, Mode::Exclusive)?)
     }
 
     async fn take_turn(&self, caller: &Caller, key: &Bytes) -> Result<()> {
@@ -209,6 +235,7 @@ impl Waits {
         self.change(|tables| {
             tables.locks.release(txn);
             tables.requests.remove(&txn);
+            tables.flows.remove(&txn);
         });
     }
 
@@ -218,7 +245,7 @@ impl Waits {
         let (waits, txn, within) = (self.clone(), caller.id(), caller.within);
         let mut tables = lock(&self.tables);
         tables.in_hand.entry(txn).or_default().handlers += 1;
-        if let Some(call) = within.filter(|_| caller.has_lineage()) {
+        if let Some(call) = within {
             tables.order.begin(txn, call, caller.parent_call(), caller.timeout_ms);
         }
         move || {

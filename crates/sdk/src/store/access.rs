@@ -74,6 +74,7 @@ struct Handler {
 /// What an operation keeps of its [`Access`], so that it borrows nothing.
 struct Flow {
     handler: Arc<Handler>,
+    number: u32,
 }
 
 impl Access {
@@ -203,7 +204,7 @@ impl Access {
     }
 
     fn in_flow(&self) -> Flow {
-        Flow { handler: self.handler.clone() }
+        Flow { handler: self.handler.clone(), number: self.flow() }
     }
 
     /// Takes the place of the handler, for a request that is for the store itself.
@@ -261,7 +262,8 @@ impl Flow {
                     return Err(call_is_over());
                 }
                 let now = shared.clock.elapsed();
-                let mut attempt = shared.machine.attempt(now, caller.id(), *call);
+                let mut attempt =
+                    shared.machine.attempt(now, caller.id(), *call).in_flow(self.number);
                 let step = step(&mut attempt);
                 if attempt.has_changed() {
                     caller.note_change();

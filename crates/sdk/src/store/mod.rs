@@ -28,7 +28,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use amalgam_wire::local::{End, Interrupt, Invoke, Notice};
+use amalgam_wire::local::{End, Interrupt, Invoke, Notice, Welcome};
 pub use amalgam_wire::store::Event;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -53,9 +53,6 @@ use crate::{
     link::{Link, Socket, lock},
     server::{Door, Handlers, Timer, Visitors, keep_connected},
 };
-
-/// Begins the detail of a veto of calls that may pass if they are made one after the other. Python knows it too.
-pub const RACE: &str = "one of its calls changed a key";
 
 /// `None` deletes.
 type Writes = BTreeMap<Bytes, Option<Bytes>>;
@@ -127,8 +124,9 @@ impl Door<Access> {
         F: Future<Output = Result<Bytes>> + Send,
     {
         let options = options.into();
-        let session = |link, socket, _| {
-            run(self, link, socket, Machine::new(name, options).with_random_event_ids(), &handler)
+        let session = |link, socket, welcome: Welcome| {
+            let machine = Machine::new(name, options).with_random_event_ids().on_host(welcome.host);
+            run(self, link, socket, machine, &handler)
         };
         keep_connected(socket.as_ref(), name, session).await
     }

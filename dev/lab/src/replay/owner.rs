@@ -31,6 +31,8 @@ pub struct Owner<'a> {
     transaction: &'a Transaction,
     /// That of the first try which began.
     age: Option<u64>,
+    /// The handlers of its parallel calls have clashed, so its retries make those one by one.
+    has_raced: bool,
 }
 
 impl<'a> Owner<'a> {
@@ -39,7 +41,7 @@ impl<'a> Owner<'a> {
         birthplace: &'a Birthplace,
         transaction: &'a Transaction,
     ) -> Self {
-        Self { worker, birthplace, transaction, age: None }
+        Self { worker, birthplace, transaction, age: None, has_raced: false }
     }
 
     /// Tries until the transaction ends as the trace asks, or has no retries left.
@@ -91,6 +93,7 @@ impl<'a> Owner<'a> {
                     // The daemon or the service is not there.
                     other => Abort::new(WireReason::Failure, other.to_string()),
                 };
+                self.has_raced |= abort.detail.starts_with(amalgam::flows::RACE);
                 attempt.reason = Some(abort.reason().into());
                 attempt.cycle_txns = abort.cycle.iter().map(|wait| Txn(wait.waiter)).collect();
                 attempt.detail = Some(abort.detail.into());
@@ -107,6 +110,7 @@ impl<'a> Owner<'a> {
                 End::Abandon => Box::pin(self.birthplace.private()).await?,
                 End::Commit | End::Abort => self.birthplace.shared()?,
             };
+            let host = if self.has_raced { host.with_calls_one_by_one(true) } else { host };
             let can_yield = Transaction::can_yield(*retries, attempt.try_index);
             let txn =
                 host.with_timeout(deadline).with_yielding(can_yield).begin_aged(self.age).await?;

@@ -8,8 +8,8 @@ from typing import Any
 
 from .._caller import AsyncCaller
 from .._errors import Vetoed
+from .._flows import Flows
 from .._id import TxnId
-from .._lineage import OneByOne
 from .._link import Link
 
 _HAS_RACED = 2048
@@ -27,16 +27,16 @@ class Call(AsyncCaller):
         is_late: bool,
         marks: int = 0,
         timeout_ms: int = 0,
+        callers: int = 0,
     ) -> None:
-        super().__init__(link, txn, age, within=within)
+        flows = Flows(None if within is None else (within, callers))
+        super().__init__(link, txn, age, flows=flows, within=within)
         #: Votes are being collected, so readers may have let go, and no new lock may be taken.
         self.is_late = is_late
         #: What the daemon says of its place in a lock's queue.
         self._marks = marks
-        self._one_by_one = OneByOne() if marks & _HAS_RACED else None
+        self._turn = asyncio.Lock() if marks & _HAS_RACED else None
         self._timeout_ms = timeout_ms
-        #: The innermost call to the same server from within which this one was made.
-        self._parent: int | None = None
         #: When it will have waited for half of the time that it came with.
         self._late_at = time.monotonic() + timeout_ms / 2000 if timeout_ms else math.inf
         #: The unfinished work of its threads, while those could change the server's state.

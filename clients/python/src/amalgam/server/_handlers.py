@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from .. import _strands
 from .._errors import (
     Aborted,
     Error,
@@ -126,11 +125,9 @@ class Handlers(abc.ABC):
 
     def _call_of(self, invoke: local.Invoke) -> Call:
         txn = id_from_wire(invoke.txn)
-        call = Call(
-            self._link, txn, invoke.age, invoke.call, invoke.late, invoke.marks, invoke.timeout_ms
-        )
+        terms = invoke.late, invoke.marks, invoke.timeout_ms, len(invoke.callers)
+        call = Call(self._link, txn, invoke.age, invoke.call, *terms)
         call.traceparent = invoke.traceparent or None
-        call._parent = invoke.parent if invoke.HasField("parent") else None
         return call
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
@@ -170,8 +167,7 @@ class Handlers(abc.ABC):
         outcome: T | Aborted | Rejected = Failure("it ended during the call")
         try:
             if not call._has_ended:
-                calls[call] = call._operations.root = asyncio.current_task()
-                _strands.begin()
+                calls[call] = call._operations.root = call._flows.root = asyncio.current_task()
                 if call._within is not None:
                     await self._turns.start(call)
                 if self._endings:
@@ -192,6 +188,7 @@ class Handlers(abc.ABC):
         while call._threads:
             await asyncio.wait(call._threads)
         call._threads = None
+        call._flows.close()
         if not isinstance(outcome, Aborted | Rejected):
             call._veto_unheard()
         if isinstance(outcome, Rejected) and (call._has_changed or not self._may_reject(call)):

@@ -8,6 +8,7 @@ from .._id import TxnId
 from .._link import Link
 from .._native import Hurdle, LockTable
 from .._wire import deadlock_pb2 as deadlock
+from .._wire import local_pb2 as local
 from ._call import Call
 from ._waits import Waits
 
@@ -20,14 +21,16 @@ class Locks:
     """
 
     def __init__(self, link: Link) -> None:
-        self._table = LockTable()
+        self._table = LockTable(link.welcome.host)
         self._waits = Waits(link, self._table)
 
     def acquire(self, call: Call, key: bytes, *, exclusive: bool) -> Coroutine[Any, Any, None]:
         """Waits for a lock, which the call's transaction then has until it ends.
 
         It also waits for the transaction's parallel calls that have locked the key, to their end.
+        A second flow that locks the key is vetoed, unless both only share it.
         """
+        call = call._in_flow()
 
         async def acquire() -> None:
             # A task can outlive its handler, and a handler can swallow its cancellation.
@@ -62,12 +65,14 @@ class Locks:
         if call._within is None:
             return None
         try:
-            return self._table.take_turn(call.id, call._within, key, exclusive)
+            return self._table.take_turn(call.id, call._within, call._flow or 0, key, exclusive)
         except Aborted as abort:
-            raise call._doom(abort) from None
+            raise call._doom(call._flows.explain(abort)) from None
 
-    def _begin_call(self, call: Call, number: int) -> None:
-        self._table.begin_call(call.id, number, call._parent, call._timeout_ms or None)
+    def _begin_call(self, call: Call, invoke: local.Invoke) -> None:
+        parent = invoke.parent if invoke.HasField("parent") else None
+        timeout_ms, callers, tasks = invoke.timeout_ms or None, invoke.callers, invoke.tasks
+        self._table.begin_call(call.id, invoke.call, parent, timeout_ms, [*callers], [*tasks])
 
     def _end_call(self, call: Call, number: int) -> None:
         self._table.end_call(call.id, number)

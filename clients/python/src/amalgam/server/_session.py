@@ -66,8 +66,7 @@ class Session(Handlers):
         match notice:
             case local.Invoke():
                 call = self._call_of(notice)
-                if notice.has_lineage:
-                    self._locks._begin_call(call, notice.call)
+                self._locks._begin_call(call, notice)
                 if voter := self._voters.get(call.id):
                     voter._is_overtaken = True
                 if notice.HasField("tag"):

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from .._flows import Flows
 from .._link import Link
 from .._native import Hurdle, LockTable, Store
 from ._call import Call
@@ -11,7 +12,8 @@ class Waits:
     def __init__(self, link: Link, machine: LockTable | Store) -> None:
         self._link, self._machine = link, machine
         self._by_hurdle: dict[Hurdle, dict[asyncio.Future[None], None]] = {}
-        self._by_call: dict[Call, dict[asyncio.Future[None], Hurdle]] = {}
+        #: A call has many handles, but one `Flows`.
+        self._by_call: dict[Flows, dict[asyncio.Future[None], Hurdle]] = {}
         self._is_due = False
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = 0.0
@@ -20,7 +22,7 @@ class Waits:
         """Returns when the hurdle is cleared, or the call is withdrawn."""
         waiter: asyncio.Future[None] = self._link.loop.create_future()
         self._by_hurdle.setdefault(hurdle, {})[waiter] = None
-        of_call = self._by_call.setdefault(call, {})
+        of_call = self._by_call.setdefault(call._flows, {})
         of_call[waiter] = hurdle
         self.flush_soon()
         try:
@@ -33,7 +35,7 @@ class Waits:
 
     def withdraw(self, call: Call) -> None:
         """Its handler has returned. A task may still wait, but the transaction does not."""
-        if of_call := self._by_call.pop(call, None):
+        if of_call := self._by_call.pop(call._flows, None):
             # The newest first: the withdrawal of an older one could let a later one have its lock.
             for waiter, hurdle in reversed(of_call.items()):
                 self._leave(waiter, hurdle)

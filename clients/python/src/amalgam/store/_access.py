@@ -23,6 +23,10 @@ class Access:
         self.tx = call
         self._store, self._waits, self._operations = store, waits, call._operations
 
+    def shared(self) -> "Access":
+        """A view whose users all count as the flow that asks for it. See `AsyncCaller.shared`."""
+        return Access(self._store, self._waits, self.tx.shared())
+
     @must_start
     async def get(self, key: bytes | str) -> bytes | None:
         """Reads under a shared lock."""
@@ -91,16 +95,20 @@ class Access:
         Until the transaction ends, nobody else can insert, change or delete a key in the part that
         has been read. What it writes meanwhile shows only in pages that have not been read yet.
         """
-        cursor = Cursor(prefix, start, end)
+        access, cursor = self._in_flow(), Cursor(prefix, start, end)
         while not cursor.is_finished():
             if cursor.is_long():
                 await asyncio.sleep(0)
-            for entry in await self._run(self._store.scan, cursor):
+            for entry in await access._run(self._store.scan, cursor):
                 yield entry
+
+    def _in_flow(self) -> "Access":
+        call = self.tx._in_flow()
+        return self if call is self.tx else Access(self._store, self._waits, call)
 
     async def _run(
         self,
-        step: Callable[[tuple[TxnId, int | None], *Args], T],
+        step: Callable[[tuple[TxnId, int | None, int], *Args], T],
         *args: *Args,
         is_write: bool = False,
     ) -> T:
@@ -111,11 +119,11 @@ class Access:
             call._ensure_open()
             self._waits.flush_soon()
             try:
-                result = step((call.id, call._within), *args)
+                result = step((call.id, call._within, call._flow or 0), *args)
             except Wait as wait:
                 hurdle = wait.args[0]
             except Aborted as abort:
-                raise call._doom(abort) from None
+                raise call._doom(call._flows.explain(abort)) from None
             except OverflowError as error:
                 raise Rejected(f"a number is out of range for `{step.__name__}`: {error}") from None
             else:

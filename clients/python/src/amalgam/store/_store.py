@@ -56,7 +56,9 @@ def door(
 
     async def open_session(link: Link) -> _Session:
         link.server_name = name
-        session = _Session(link, Store(name, recoverable, coordinator_log), handler)
+        session = _Session(
+            link, Store(name, recoverable, coordinator_log, link.welcome.host), handler
+        )
         await session.recover()
         return session
 
@@ -93,8 +95,9 @@ class _Session(Handlers):
                 elif len(event) == 1:
                     self._stop_calls(TxnId(*event[0]), once=True)
                 else:
-                    txn, age, number, is_late, marks, timeout_ms, request, traceparent = event
-                    call = Call(self._link, TxnId(*txn), age, number, is_late, marks, timeout_ms)
+                    txn, age, number, is_late, marks, timeout, request, traceparent, callers = event
+                    terms = is_late, marks, timeout, callers
+                    call = Call(self._link, TxnId(*txn), age, number, *terms)
                     call.traceparent = traceparent
                     self._start(call, number, partial(self._handle, request))
         except Exception as error:

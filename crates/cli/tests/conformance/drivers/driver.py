@@ -28,7 +28,7 @@ class Owner:
             case ["commit"]:
                 self.block.close()
             case ["abort"]:
-                with suppress(Abandoned), self.block:
+                with suppress(Abandoned, amalgam.Transient), self.block:
                     raise Abandoned
             case ["resolve", txn]:
                 return "committed" if self.host.resolve(amalgam.TxnId.parse(txn)) else "aborted"

@@ -91,7 +91,7 @@ async fn a_streamed_request_is_complete_before_it_gets_its_token() {
     let (mut txn, is_read) = (fleet.hosts[0].begin().await.unwrap(), Arc::new(Notify::new()));
     post(&client(), &mut txn, &accounts.at("acme"), "2").await.unwrap();
 
-    let (mut caller, tell) = (Caller::clone(&txn), is_read.clone());
+    let (mut caller, tell) = (txn.shared(), is_read.clone());
     let rest =
         async move { caller.call(1, "accounts", "acme").await.inspect(|_| tell.notify_one()) };
     let body = Body::from_stream(stream::iter([Ok("1".into())]).chain(stream::once(rest)));

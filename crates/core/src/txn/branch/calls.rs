@@ -28,7 +28,6 @@ use crate::{
         call::{Call, Callee, Caller, Payload},
         digest_of,
         held::Invocation,
-        lineage::LINEAGE_SINCE,
         lost_its_part,
         owner::refuse,
         unreachable,
@@ -72,8 +71,7 @@ impl Branch {
             return Err(already_ended());
         }
         self.is_late |= call.late;
-        let is_cut = !call.has_lineage() && cx.config.placement.protocol() < LINEAGE_SINCE;
-        self.calls.lineages.expect(&call.lineage, &call.tasks, is_cut);
+        self.calls.lineages.expect(&call.lineage, &call.tasks);
         if !planted!("calls-rest-on-nothing") {
             call.rests_on.iter().for_each(|&it| self.rest_on(it));
         }
@@ -82,7 +80,7 @@ impl Branch {
 
     /// The call that a process is about to make comes from these tasks.
     pub fn expect_call(&mut self, tasks: &[u64]) {
-        self.calls.lineages.expect(&[], tasks, false);
+        self.calls.lineages.expect(&[], tasks);
     }
 
     /// Calls a service by its name, on this host or another.
@@ -168,8 +166,6 @@ impl Branch {
             user: Some(self.user).filter(|&it| it != 0),
             lineage: self.calls.lineages.of(stamp.sequence).to_vec(),
             tasks: self.calls.lineages.tasks(stamp.sequence).to_vec(),
-            has_lineage: (cx.config.placement.protocol() < LINEAGE_SINCE)
-                .then(|| !self.calls.lineages.is_cut(stamp.sequence)),
         };
         let digest = self.accounts.make(host, &call);
         self.calls.get_mut(stamp.sequence).expect("it was just tracked").digest = digest;
@@ -306,7 +302,7 @@ impl Branch {
             traceparent: self.traceparent(cx.config.host, call),
             callers: self.calls.lineages.callers(call),
             tasks: self.calls.lineages.tasks(call).to_vec(),
-            has_lineage: (!self.calls.lineages.is_cut(call)).then_some(true),
+            has_lineage: Some(true),
             parent: (self.calls.lineages.ancestors(cx.config.host, call))
                 .find(|&it| self.calls.is_for(it, server)),
         };

@@ -58,17 +58,23 @@ pub struct Attempt<'a> {
     pub(super) now: Duration,
     pub(super) txn: TxnId,
     pub(super) call: u64,
+    pub(super) flow: u32,
     pub(super) has_changed: bool,
 }
 
 impl Machine {
     /// Begins a try for the handler of this transaction's call.
     pub fn attempt(&mut self, now: Duration, txn: TxnId, call: u64) -> Attempt<'_> {
-        Attempt { machine: self, now, txn, call, has_changed: false }
+        Attempt { machine: self, now, txn, call, flow: 0, has_changed: false }
     }
 }
 
 impl Attempt<'_> {
+    /// The same for [another flow](crate::flows) of the handler than its first.
+    pub fn in_flow(self, flow: u32) -> Self {
+        Self { flow, ..self }
+    }
+
     /// Whether it has changed a value, so that its call can no longer be rejected.
     pub fn has_changed(&self) -> bool {
         self.has_changed
@@ -108,7 +114,7 @@ impl Attempt<'_> {
 
     /// Reads and locks the next page of a scan. It may be empty although the cursor is not finished.
     pub fn scan(&mut self, cursor: &mut Cursor) -> Result<Page, Stop> {
-        self.machine.scan(self.now, self.txn, self.call, cursor)
+        self.machine.scan(self.now, self.txn, (self.call, self.flow), cursor)
     }
 
     /// Answers a [request for the store itself](crate::store::is_built_in). `time` is by the machine's clock.

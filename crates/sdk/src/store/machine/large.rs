@@ -14,6 +14,7 @@ use super::{
     overlaps::Sight,
 };
 use crate::{
+    flows::Origin,
     locks::{Keys, Mode},
     store::{ENTRY_BYTES_MAX, keys::Space, values::Value},
 };
@@ -72,6 +73,7 @@ impl Attempt<'_> {
             Some(value) if is_large => self.extend(key, &[], 0, value.clone()),
             _ => self.machine.note_write(self.txn, key, value.cloned()),
         }
+        self.note_use(key, Mode::Exclusive)?;
         self.note_change(key, true)
     }
 
@@ -82,6 +84,7 @@ impl Attempt<'_> {
         check_large(key, size + bytes.len())?;
         self.prepare_to_write()?;
         self.extend(key, &head, size, bytes.clone());
+        self.note_use(key, Mode::Exclusive)?;
         self.note_change(key, false)
     }
 
@@ -100,9 +103,11 @@ impl Attempt<'_> {
     fn read_head(&mut self, key: &Bytes, sight: Sight) -> Result<Option<Bytes>, Stop> {
         let mode = if matches!(sight, Sight::ForUpdate) { Mode::Exclusive } else { Mode::Shared };
         let head = self.head(key, mode)?;
+        self.note_use(key, Mode::Shared)?;
         let part = self.machine.part(self.txn);
         part.overlaps.note_read(self.call, key, sight);
-        part.callers.note_read(self.call, key, matches!(sight, Sight::Whole | Sight::ForUpdate));
+        let has_unnamed_task = part.origins.get(&self.call).is_some_and(Origin::has_unnamed_task);
+        part.twins.note_read(self.call, key, has_unnamed_task);
         Ok(head)
     }
 

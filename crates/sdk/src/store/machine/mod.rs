@@ -1,7 +1,6 @@
 //! All of the store's logic, with no I/O and no clock.
 
 mod attempt;
-mod callers;
 mod events;
 mod further_waits;
 mod large;
@@ -9,7 +8,7 @@ mod operations;
 mod overlaps;
 mod results;
 mod scans;
-mod skew;
+mod twins;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -33,8 +32,8 @@ pub use self::{
     scans::{Cursor, Page},
 };
 use self::{
-    callers::Callers, events::Events, further_waits::FurtherWaits, large::owner_of,
-    overlaps::Overlaps, results::Results, scans::Ranges,
+    events::Events, further_waits::FurtherWaits, large::owner_of, overlaps::Overlaps,
+    results::Results, scans::Ranges, twins::Twins,
 };
 use super::{
     Durability, Options, Values, Writes,
@@ -45,6 +44,7 @@ use super::{
 };
 use crate::{
     Error, Result,
+    flows::{KeyRule, Origin, User},
     link::unexpected,
     locks::{CallOrder, LockTable, Mode, Rank, Reporter, Ticket},
     server::Offer,
@@ -90,6 +90,7 @@ pub enum Hurdle {
 /// Reply, and stops it at its transaction's Interrupt or End, when it still replies.
 /// `now` is the time since any fixed moment.
 pub struct Machine {
+    host: HostId,
     durability: Durability,
     phase: Phase,
     values: Values,
@@ -123,7 +124,10 @@ struct Part {
     rank: Rank,
     writes: Writes,
     overlaps: Overlaps,
-    callers: Callers,
+    flows: KeyRule,
+    twins: Twins,
+    /// Of its calls that are running.
+    origins: FxHashMap<u64, Origin>,
     /// What an earlier try was told, if its calls fitted no serial order.
     former_cycle: Option<String>,
     /// The counters for which it has adds in escrow. They stay there if it then overwrites one, since a
@@ -143,6 +147,7 @@ struct Part {
     redo: Redo,
     /// Votes have been asked for, so readers elsewhere may have let go.
     late: bool,
+    has_late_calls: bool,
     /// Its vote stands, and covers no further write.
     voted: bool,
     /// It broke a rule, whether or not its handler passed that on.
@@ -168,6 +173,7 @@ impl Machine {
             takes_previews: Some(durability == Durability::Recoverable),
         };
         Self {
+            host: 0,
             durability,
             phase: Phase::Attaching,
             values: Values::default(),
@@ -191,6 +197,11 @@ impl Machine {
     pub fn with_random_event_ids(mut self) -> Self {
         self.events.serial = super::random() >> 1;
         self
+    }
+
+    /// Says where it runs, so that it knows a call that comes back from within one of its own.
+    pub fn on_host(self, host: HostId) -> Self {
+        Self { host, ..self }
     }
 
     /// Takes a notice. After an error the machine and its connection must be dropped.
@@ -423,15 +434,17 @@ impl Machine {
     fn join(&mut self, invoke: &Invoke) {
         let part = self.parts.entry(invoke.txn).or_default();
         part.rank = Rank { age: invoke.age, marks: invoke.marks.into() };
+        if invoke.late && !std::mem::replace(&mut part.has_late_calls, true) {
+            // The owner's flows are over, and voters come after them all.
+            part.flows = KeyRule::default();
+        }
         part.late |= invoke.late;
         part.voted = false;
         if !part.doomed {
             part.former_cycle = self.tangled.get(&(invoke.age, invoke.txn.birth)).cloned();
         }
-        if invoke.has_lineage() {
-            part.callers.begin(invoke);
-            self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
-        }
+        part.origins.insert(invoke.call, Origin::of(self.host, invoke));
+        self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
     }
 
     fn vote(&mut self, txn: TxnId, keep_locks: bool) {
@@ -475,7 +488,9 @@ impl Machine {
     }
 
     fn bequeath(&mut self, &Bequeath { txn, committed, heir }: &Bequeath) {
-        self.parts.entry(heir).or_default();
+        // A flow may have read before the checkpoint, and write after it.
+        let flows = self.parts.get_mut(&txn).map(|it| std::mem::take(&mut it.flows));
+        self.parts.entry(heir).or_default().flows = flows.unwrap_or_default();
         if !planted!("heir-without-locks") {
             self.locks.bequeath(txn, heir);
             self.ranges.bequeath(txn, heir);
@@ -515,6 +530,16 @@ impl Part {
             Durability::Volatile => Vote::Volatile,
             Durability::Recoverable => Vote::Recoverable,
         }
+    }
+
+    /// A flow of the handler of this call.
+    fn user(&self, call: u64, flow: u32) -> User {
+        User { origin: self.origins.get(&call).cloned().unwrap_or_default(), flow }
+    }
+
+    fn refuse(&mut self, abort: Abort) -> Stop {
+        self.doomed = true;
+        Stop::Aborted(abort)
     }
 
     fn allow_new_lock<T>(&mut self) -> Result<(), Step<T>> {

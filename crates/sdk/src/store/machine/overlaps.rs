@@ -14,8 +14,9 @@ use rustc_hash::FxHashMap;
 
 use super::{Attempt, Hurdle, Machine, Stop};
 use crate::{
+    flows::RACE,
     locks::{Keys, Mode, Turn},
-    store::{Addition, KeyRange, RACE, counters::count_of},
+    store::{Addition, KeyRange, counters::count_of},
 };
 
 /// So many transactions are remembered for their retries.
@@ -91,7 +92,7 @@ impl Machine {
         let was_ordered = !self.order.is_idle(txn);
         self.order.end(txn, call);
         if let Some(part) = self.parts.get_mut(&txn) {
-            part.callers.end(call);
+            part.origins.remove(&call);
             if was_ordered && self.order.is_idle(txn) {
                 part.overlaps = Overlaps::default();
             }
@@ -139,12 +140,17 @@ impl Machine {
             }
             self.tangled.insert((part.rank.age, txn.birth), abort.detail.clone());
         }
-        part.doomed = true;
-        Stop::Aborted(abort)
+        part.refuse(abort)
     }
 }
 
 impl Attempt<'_> {
+    /// Follows each use of a key. It aborts the transaction if another flow has used it, and one changes it.
+    pub(super) fn note_use(&mut self, key: &Bytes, mode: Mode) -> Result<(), Stop> {
+        let part = self.machine.part(self.txn);
+        part.flows.note(&part.user(self.call, self.flow), key, mode).map_err(|it| part.refuse(it))
+    }
+
     /// Follows each change to a key. It aborts the transaction if the change may rest on an outdated value.
     pub(super) fn note_change(&mut self, key: &Bytes, overwrites: bool) -> Result<(), Stop> {
         self.has_changed = true;
@@ -153,7 +159,7 @@ impl Attempt<'_> {
         let change = part.overlaps.changed.entry(key.clone()).or_default();
         let others_at = if change.by == self.call { change.others_at } else { change.at };
         *change = Change { by: self.call, at: part.overlaps.changes, others_at, adds: None };
-        if part.callers.note_change(self.call, key, overwrites)
+        if part.twins.note_change(self.call, key) && overwrites
             || others_at > 0 && part.overlaps.is_stale(self.call, key, overwrites, others_at)
         {
             let why = format!(
@@ -184,6 +190,7 @@ impl Attempt<'_> {
                 mode
             }
         };
+        self.note_use(key, mode)?;
         let noted = self.machine.order.note((self.txn, self.call), Keys::One(key), mode);
         noted.map_err(|abort| self.machine.veto(self.txn, abort))
     }

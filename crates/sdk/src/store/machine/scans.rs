@@ -136,7 +136,7 @@ impl Machine {
         &mut self,
         now: Duration,
         txn: TxnId,
-        call: u64,
+        (call, flow): (u64, u32),
         cursor: &mut Cursor,
     ) -> Result<Page, Stop> {
         self.admit(txn, false)?;
@@ -161,8 +161,9 @@ impl Machine {
         let read = KeyRange { end: next.clone().or(rest.end.clone()), ..rest.clone() };
         self.take_turn(now, (txn, call), Keys::Range(&read), Mode::Shared)?;
         self.lock_range(txn, read.edges())?;
-        self.part(txn).callers.note_scan(call, &read);
-        self.part(txn).overlaps.note_scan(call, read);
+        let part = self.part(txn);
+        part.flows.note_scan(&part.user(call, flow), &read).map_err(|it| part.refuse(it))?;
+        part.overlaps.note_scan(call, read);
         cursor.rest = next.map(|start| KeyRange { start, end: rest.end.clone() });
         cursor.page_entries = match page.bytes.len() {
             PAGE_BYTES.. => PAGE_ENTRIES_MAX,

@@ -25,13 +25,7 @@ fn perform(it: &mut Attempt, verb: &str, key: &Bytes, value: &Bytes) -> Result<S
 
 impl Rig {
     fn invoke(&mut self, call: u64, parent: Option<u64>) {
-        self.tell(Invoke {
-            txn: id(1),
-            call,
-            parent,
-            has_lineage: Some(true),
-            ..Invoke::default()
-        });
+        self.tell(Invoke { txn: id(1), call, parent, ..Invoke::default() });
     }
 
     /// A step is a verb, and a key after a colon unless that is `k`.
@@ -185,15 +179,8 @@ fn after_a_cycle_the_calls_of_a_retry_take_turns_and_only_a_second_cycle_is_a_ve
     let (mut rig, key) = (Rig::new(Durability::Recoverable), &Bytes::from("k"));
     let mut attempt = |txn, steps: &[(u64, &str)]| {
         let marks = Some(amalgam_wire::Marks::CAN_YIELD.bits());
-        (1..=2).for_each(|call| {
-            rig.tell(Invoke {
-                txn: id(txn),
-                call,
-                marks,
-                has_lineage: Some(true),
-                ..Invoke::default()
-            })
-        });
+        (1..=2)
+            .for_each(|call| rig.tell(Invoke { txn: id(txn), call, marks, ..Invoke::default() }));
         let stops = steps.iter().filter_map(|&(call, verb)| {
             match verb {
                 "end" => rig.machine.end_call(id(txn), call),
@@ -232,17 +219,6 @@ fn after_a_cycle_the_calls_of_a_retry_take_turns_and_only_a_second_cycle_is_a_ve
 }
 
 #[test]
-fn a_call_that_may_be_nested_is_not_taken_for_a_parallel_one() {
-    let mut rig = Rig::new(Durability::Recoverable);
-    for (call, step) in [(1, "put"), (2, "get"), (2, "put"), (1, "get"), (1, "put")] {
-        rig.tell(Invoke { txn: id(1), call, ..Invoke::default() });
-        rig.try_step(call, step).unwrap();
-    }
-    rig.machine.end_call(id(1), 1);
-    assert!(matches!(rig.try_step(2, "put"), Err(Stop::Aborted(_))), "an update is lost");
-}
-
-#[test]
 fn handlers_elsewhere_lose_no_update_between_two_of_their_calls() {
     for (steps, vote) in [
         ("1-get 2-get 2-put 1-put", Vote::Abort),
@@ -250,14 +226,15 @@ fn handlers_elsewhere_lose_no_update_between_two_of_their_calls() {
         ("1-get -put 1-put", Vote::Abort),
         ("1-get 1-put 2-get 2-put", Vote::Recoverable),
         ("1-get 12-put 1-put", Vote::Recoverable),
-        ("1-get 2-put 1-get 1-put", Vote::Recoverable),
-        ("1-peek 2-peek 2-add 1-add", Vote::Recoverable),
+        ("1-get 2-put 1-get 1-put", Vote::Abort),
+        ("1-peek 2-peek 2-add 1-add", Vote::Abort),
+        ("1-add 2-add 1-add", Vote::Recoverable),
     ] {
         assert_eq!(vote_after_calls(steps), vote, "{steps}");
     }
 }
 
-/// Each step is a call of its own, and begins with the handlers from within which that is made, as digits. A
+/// The callers send no labels, as on 0.3.0's SDK. Each step is a call of its own, and begins with the handlers from within which that is made, as digits. A
 /// letter is a task, and `?` one without a name. A comma joins the operations of one call.
 fn vote_after_calls(steps: &str) -> Vote {
     let mut rig = Rig::new(Durability::Recoverable);
@@ -265,8 +242,7 @@ fn vote_after_calls(steps: &str) -> Vote {
         let (callers, step) = step.split_once('-').unwrap();
         let numbers = callers.bytes().map(|it| if it == b'?' { 0 } else { u64::from(it) });
         let (callers, tasks) = numbers.partition(|&it| (it as u8).is_ascii_digit());
-        let has_lineage = Some(true);
-        rig.tell(Invoke { txn: id(1), call, callers, tasks, has_lineage, ..Invoke::default() });
+        rig.tell(Invoke { txn: id(1), call, callers, tasks, ..Invoke::default() });
         step.split(',').for_each(|it| _ = rig.try_step(call, it));
         rig.machine.end_call(id(1), call);
     }
@@ -281,16 +257,27 @@ fn assert_votes(vetoed: &[&str], passed: &[&str]) {
 #[test]
 fn a_setter_that_looks_first_hides_no_lost_update() {
     assert_votes(
-        &["1-get 2-get 2-get,put 1-get,put", "1-get,put 1-get 2-put 1-get,put"],
-        &["1-get,put 2-get,put 1-get,put", "1-get 1-put 2-get,put 1-get,put"],
+        &[
+            "1-get 2-get 2-get,put 1-get,put",
+            "1-get,put 1-get 2-put 1-get,put",
+            "1-get,put 2-get,put 1-get,put",
+            "1-get 1-put 2-get,put 1-get,put",
+        ],
+        &["1-get,put 1-get,put 2-get,put 2-get,put"],
     );
 }
 
 #[test]
 fn handlers_elsewhere_lose_no_update_of_a_key_that_they_have_scanned() {
     assert_votes(
-        &["1-scan 2-scan 2-put 1-put", "1-scan:a 2-add:a1 1-delete:a1"],
-        &["1-scan 2-put 1-get 1-put", "1-get 2-put 1-scan 1-put", "1-scan:a 2-put:b 1-put:b"],
+        &[
+            "1-scan 2-scan 2-put 1-put",
+            "1-scan:a 2-add:a1 1-delete:a1",
+            "1-scan 2-put 1-get 1-put",
+            "1-get 2-put 1-scan 1-put",
+            "1-scan:a 2-put:b 1-put:b",
+        ],
+        &["1-scan:a 2-put:b 1-put:a"],
     );
     assert_votes(&[&format!("1-scan:a 2-put:a {}1-put:a", "1-scan:b ".repeat(100))], &[]);
 }
@@ -302,12 +289,12 @@ fn handlers_elsewhere_cannot_each_overwrite_what_the_next_has_read() {
             "1-peek:a 2-peek:b 1-put:b 2-put:a",
             "1-scan:a 2-scan:a 1-put:a1 2-put:a2",
             "415-peek:a 42-peek:b 43-peek:c 416-put:b 42-put:c 43-put:a",
+            "1-get:a,put:a 2-get:b,put:b 1-get:b,put:b 2-get:a,put:a",
         ],
         &[
             "1-peek:a 1-put:b 2-peek:b 2-put:a",
             "1-scan:a 1-put:a1 2-scan:a 2-put:a2",
             "1-peek:a 12-peek:b 12-put:a 1-put:b",
-            "1-get:a,put:a 2-get:b,put:b 1-get:b,put:b 2-get:a,put:a",
         ],
     );
 }
@@ -315,28 +302,20 @@ fn handlers_elsewhere_cannot_each_overwrite_what_the_next_has_read() {
 #[test]
 fn parallel_tasks_lose_no_update_between_two_of_their_calls() {
     assert_votes(
-        &["a-get b-get b-put a-put", "-get ?-get -put -put", "?-get -get -put,get -put"],
+        &[
+            "a-get b-get b-put a-put",
+            "a-scan:a b-scan:a a-put:a1 b-put:a2",
+            "-get ?-get -put -put",
+            "?-get -get -put,get -put",
+        ],
         &[
             "a-get ab-put a-put",
-            "a-scan:a b-scan:a a-put:a1 b-put:a2",
             "-get -get -put -put",
             "-get ?-get -put,put",
             "-get ?-get -put -get -put",
             "-get ?-get,put -put",
         ],
     );
-}
-
-// Known issue: journal/bugs/calls-through-an-old-daemon-are-not-ordered.md
-#[test]
-#[should_panic(expected = "they fit no serial order")]
-fn parallel_calls_that_have_passed_an_old_daemon_are_serializable() {
-    let mut rig = Rig::new(Durability::Recoverable);
-    for (call, step) in [(1, "peek:a"), (2, "peek:b"), (2, "put:a"), (1, "put:b")] {
-        rig.tell(Invoke { txn: id(1), call, ..Invoke::default() });
-        _ = rig.insist(call, step);
-    }
-    assert!(rig.vote(1) == Vote::Abort, "they fit no serial order");
 }
 
 // Known issue: journal/bugs/parallel-get-and-add-is-vetoed.md
