@@ -214,3 +214,4 @@ The simulator's tests catch eight more. The other nine passed every quick test, 
 
 The first two of those three rules may be needless. Slow tests on real processes were not tried against them.
 The script no longer tries the simulator on a bug that a story catches, so it says less about the judges. To see that, set `PLANTED_BUG` as the list's first lines show.
+All 230 bugs that then had a test were caught, in 3 min 42 s after the build, on a busy machine. That took 22 core-minutes, most of them for the 2,000 seeds without a bug.
