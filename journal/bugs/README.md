@@ -804,6 +804,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The relay cannot delete the events that have filled a store](relay-is-stuck-on-a-full-store.md) | fixed |
 |  | [The relay exits if NATS is down when it starts](relay-quits-if-nats-starts-later.md) | fixed |
 |  | [A relay whose NATS user may not ask about its stream stalls after 150 s](relay-stalls-without-stream-rights.md) | fixed |
+|  | [A log that had grown long kept its released files for many seconds](released-files-go-one-at-a-time.md) | fixed |
 |  | [`reload` stopped at the first host that was down](reload-stops-at-a-dead-host.md) | fixed |
 |  | [A removal let the outcome of prepared work be forgotten](removal-forgets-a-commit-that-is-still-prepared.md) | fixed |
 |  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](removal-forgot-earlier-rosters.md) | fixed |

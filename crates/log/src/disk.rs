@@ -28,6 +28,10 @@ pub trait Storage {
     fn create(&mut self, file: u64, len: u64) -> io::Result<()>;
     /// Deletes a file. Its number may be used again.
     fn remove(&mut self, file: u64) -> io::Result<()>;
+    /// Deletes those of these files that exist. A power loss meanwhile may leave any of them.
+    fn remove_all(&mut self, files: &[u64]) -> io::Result<()> {
+        files.iter().try_for_each(|&file| remove_if_present(self, file))
+    }
     /// Fills `buffer` from within a file. Bytes that the disk has lost are `InvalidData`.
     fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Overwrites bytes within a file.
@@ -91,7 +95,7 @@ pub(super) enum Work {
     Readback(SegmentRead),
     Create { file: u64, label: Label, is_vacant: bool },
     Relabel { file: u64, label: Label, is_vacant: bool },
-    Remove { file: u64 },
+    Remove { files: Vec<u64> },
     Measure,
     // Drivers only execute this as it is. It may be either copy of a force, or both.
     Retry(Box<Work>),
@@ -106,7 +110,7 @@ pub(super) enum Done {
     NoSpace { free_bytes: Option<u64> },
     // It failed for lack of space, and must be done again.
     Refused(Box<Work>),
-    Removed,
+    Removed { files: u64 },
     Measured { free_bytes: Option<u64> },
 }
 
@@ -196,9 +200,9 @@ impl Work {
             }
             Self::Retry(ref work) => work.execute(storage)?,
             Self::Measure => Done::Measured { free_bytes: storage.free_bytes() },
-            Self::Remove { file } => {
-                remove_if_present(storage, file)?;
-                Done::Removed
+            Self::Remove { ref files } => {
+                storage.remove_all(files)?;
+                Done::Removed { files: files.len() as u64 }
             }
         })
     }
@@ -209,7 +213,10 @@ pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-pub(super) fn remove_if_present(storage: &mut impl Storage, file: u64) -> io::Result<()> {
+pub(super) fn remove_if_present(
+    storage: &mut (impl Storage + ?Sized),
+    file: u64,
+) -> io::Result<()> {
     match storage.remove(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,

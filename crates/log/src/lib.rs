@@ -483,7 +483,10 @@ impl SharedLog {
     /// Takes the disk's answer.
     pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut impl Sink) {
         if let Ok(
-            Done::Forced { .. } | Done::Labelled { .. } | Done::NoSpace { .. } | Done::Removed,
+            Done::Forced { .. }
+            | Done::Labelled { .. }
+            | Done::NoSpace { .. }
+            | Done::Removed { .. },
         ) = reply.0
         {
             self.retries.note_done();
@@ -505,7 +508,7 @@ impl SharedLog {
                 self.segments.review_shortage(self.head(), self.is_cramped(0));
             }
             Ok(Done::Measured { free_bytes }) => self.segments.handle_measured(now, free_bytes),
-            Ok(Done::Removed) => self.segments.handle_removed(),
+            Ok(Done::Removed { files }) => self.segments.handle_removed(files),
             Ok(Done::NoSpace { free_bytes }) => {
                 out.count("log_disk_full");
                 self.segments.handle_no_space(now, free_bytes);
@@ -552,11 +555,11 @@ impl SharedLog {
             let marks = marks();
             let sent = self.is_mirrored.then(|| self.sent());
             let chore = self.segments.start_chore(marks, self.head(), sent, self.is_cramped(0));
-            out.count(match chore {
-                Work::Create { .. } => "log_segments_created",
-                Work::Remove { .. } => "log_segments_removed",
-                _ => "log_segments_reused",
-            });
+            match &chore {
+                Work::Create { .. } => out.count("log_segments_created"),
+                Work::Remove { files } => out.add("log_segments_removed", files.len() as u64),
+                _ => out.count("log_segments_reused"),
+            }
             out.request(DiskRequest(chore));
         } else if self.mark_at().is_some_and(|at| at <= now) {
             let marks = marks();

@@ -17,6 +17,8 @@ use amalgam_wire::Time;
 const SPARES_MIN: u64 = 2;
 /// Up to here released files are kept, which saves writing zeros when the log grows again.
 pub const SPARES_MAX: u64 = 4;
+/// No spare is made while files are removed, so one chore takes no more than this.
+const REMOVALS_MAX: u64 = 16;
 /// Others may fill or free the disk at any time, so a host that is awake asks this often.
 const MEASURE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -179,11 +181,15 @@ impl Segments {
             Work::Create { file: label.segment, label, is_vacant }
         } else if self.unfit.remove(&self.first) {
             // Until a label has the new floor, a start finds a hole here, as the last one did.
-            Work::Remove { file: self.take_oldest() }
+            Work::Remove { files: vec![self.take_oldest()] }
         } else if label.segment <= head + SPARES_MAX || is_cramped {
             Work::Relabel { file: self.take_oldest(), label, is_vacant }
         } else if self.first < self.recorded.floor {
-            Work::Remove { file: self.take_oldest() }
+            // A log that is being written may soon have a use for the rest.
+            let count = ((self.recorded.floor - self.first) / SPARES_MAX).clamp(1, REMOVALS_MAX);
+            let files = (0..count).map(|_| self.take_oldest()).collect();
+            self.unfit = self.unfit.split_off(&self.first);
+            Work::Remove { files }
         } else {
             // The last spare records the new floor, and then the surplus can go.
             self.start_marking(marks)
@@ -215,9 +221,10 @@ impl Segments {
         self.recorded = label.marks;
     }
 
-    pub fn handle_removed(&mut self) {
+    pub fn handle_removed(&mut self, files: u64) {
         self.busy = false;
-        self.free_bytes = self.free_bytes.map(|it| it.saturating_add(self.segment_bytes.into()));
+        self.free_bytes =
+            self.free_bytes.map(|it| it.saturating_add(files * u64::from(self.segment_bytes)));
     }
 
     pub fn handle_no_space(&mut self, now: Time, free_bytes: Option<u64>) {

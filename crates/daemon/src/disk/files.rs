@@ -83,6 +83,15 @@ impl Files {
         self.list()?.into_iter().try_for_each(|(file, _)| File::open(self.path(file))?.lock())
     }
 
+    fn unlink(&mut self, file: u64) -> io::Result<()> {
+        self.close(file);
+        if file != ERASE_MARKER && self.path(ERASE_MARKER).exists() {
+            wreck::keep(&self.path(file))
+        } else {
+            fs::remove_file(self.path(file))
+        }
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         File::open(&self.directory)?.sync_all()
     }
@@ -108,11 +117,16 @@ impl Storage for Files {
     }
 
     fn remove(&mut self, file: u64) -> io::Result<()> {
-        self.close(file);
-        if file != ERASE_MARKER && self.path(ERASE_MARKER).exists() {
-            wreck::keep(&self.path(file))?;
-        } else {
-            fs::remove_file(self.path(file))?;
+        self.unlink(file)?;
+        self.sync_directory()
+    }
+
+    fn remove_all(&mut self, files: &[u64]) -> io::Result<()> {
+        for &file in files {
+            match self.unlink(file) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
         }
         self.sync_directory()
     }

@@ -63,6 +63,37 @@ fn every_sync_and_read_is_answered_and_the_files_stay_few() {
 }
 
 #[test]
+fn a_long_log_that_is_released_goes_in_few_chores_and_bears_a_power_loss_in_any() {
+    for chores in 0.. {
+        let mut rig = Rig::new(chores);
+        while rig.log.segments().count() < 300 {
+            rig.force(rig.log.frame_bytes_max());
+        }
+        rig.release_below(*rig.log.segments().end());
+        let last = rig.append(10);
+        rig.log.sync();
+        rig.turn();
+        for _ in 0..chores {
+            if !rig.requests.is_empty() {
+                rig.execute_latest();
+            }
+        }
+        let has_ended = rig.requests.is_empty();
+        assert!(!has_ended || rig.synced == last);
+        let (files, in_use) = (rig.files().len(), rig.log.segments().count());
+        assert!(
+            if has_ended { files <= in_use + 4 } else { chores < 50 },
+            "{files} files are left"
+        );
+        rig.disk.power_loss(chores);
+        rig.restart().unwrap();
+        if has_ended {
+            break;
+        }
+    }
+}
+
+#[test]
 fn all_who_arrive_during_one_fsync_share_the_next() {
     let mut rig = Rig::new(0);
     for _ in 0..30 {

@@ -83,7 +83,7 @@ pub struct Rig {
     out: Outbox,
     pub now: Time,
     pub rng: SmallRng,
-    requests: Vec<DiskRequest>,
+    pub requests: Vec<DiskRequest>,
     pub appended: Frames,
     pub synced: Location,
     pub reads: BTreeMap<u64, Vec<Bytes>>,
