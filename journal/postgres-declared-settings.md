@@ -18,7 +18,8 @@ It costs an upgrade step, and a helper function that takes a setting's name as i
 ## What was guessed wrong
 - The first trial put `-c app.a=` into the connection's options. That outranks `ALTER ROLE` and `ALTER DATABASE`, and would have erased their defaults. So a name is introduced only if it is null.
 - A keyed statement has its code looked up by nobody, yet a column's default may read a setting. A write to a table whose default reads an undeclared one is therefore not keyed, and meets the refusal.
+- An extension's setting is declared like any other, but gets its default when a backend loads the library. That passed for a hidden `SET`, and would have refused joined commits. So one that PostgreSQL lists counts only if the session has set it.
 - Strings in reach of dynamic SQL may be mere data. An undeclared name in such a `SET` is refused only if the backend has heard it.
 
 ## The outside cases
-The copy of the case about a function's `set_config` gives the proxy `--setting app.tenant`. Without it the case passes by a refusal, and so proves less.
+The copies of three cases give the proxy `--setting` for the one name that each uses. Without it they meet the refusal, and so prove less.

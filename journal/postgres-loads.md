@@ -21,3 +21,8 @@ The service writes that row itself when it makes the table. For a table that has
 `--restored-without` is no such word. It is given when the table of commits is whole, and the others may not be.
 
 The checks of keys and of empty tables are gone with the search for loaders. They second-guessed the operator, and only for tables that commits had written. A table that is replaced by itself is still refused, and [one that is refilled](bugs/postgres-refilled-table-goes-unnoticed.md) is a bound.
+
+## Evidence
+The same script ran against 0.3.0 and this design, with `pg_dump --clean` and `psql`. One row was then removed, as an interrupted load would leave it. 0.3.0 served the table without it. This design refused until the statement had run. The service then went back to 0.3.0 and forward again, with no word.
+
+The copies of the two outside cases that load an older dump run the statement afterwards, so that it is still the missing commits that refuse them.

@@ -49,4 +49,4 @@ That deleted the search for a client's process, the list of ended joins, and the
 A login with `allowed` may join too. That marks all of its work, by name.
 
 ## The outside cases
-Their copies differ only in the upgrade steps. A connection that joins gets the option at its login: with `refused`, or with `allowed` where the case itself also works outside a join on that connection.
+Their copies differ only in the upgrade steps. A connection that joins gets `refused` at its login, as does the pool in the case whose owner forgets to join. Only the load under faults uses `allowed`, since one function there connects for both kinds of work.

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tokio_postgres::{Client, types::Type};
 
-use crate::connection::Trouble;
+use crate::{connection::Trouble, values::literal};
 
 /// It leaves a default of the database or the role as it is.
 const INTRODUCE: &str = "SELECT set_config(name, NULL, false) FROM unnest($1) AS name WHERE current_setting(name, true) IS NULL";
@@ -22,8 +22,9 @@ impl Declared {
         Arc::make_mut(&mut self.0).insert(name.to_ascii_lowercase());
     }
 
-    pub fn names(&self) -> &BTreeSet<String> {
-        &self.0
+    /// As an expression of SQL.
+    pub fn as_array(&self) -> String {
+        format!("ARRAY[{}]::text[]", Vec::from_iter(self.0.iter().map(|it| literal(it))).join(", "))
     }
 
     /// PostgreSQL itself judges a name without a dot.

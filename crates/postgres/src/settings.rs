@@ -82,12 +82,14 @@ struct InEffect {
 }
 
 impl Settings {
-    /// The script that puts back those which have changed. One that was never set is empty here, and stays null.
+    /// The script that puts back those which have changed. One that was never set is empty here, and stays null. If a
+    /// library has since given it a type, it gets its default.
     fn restoration(&self) -> String {
         let restore = |(name, value): (&String, &String)| {
             let (name, value) = (literal(name), literal(value));
             format!(
-                "SELECT set_config({name}, {value}, true) WHERE concat(current_setting({name}, true)) <> {value};"
+                "SELECT set_config({name}, nullif({value}, (SELECT '' FROM pg_settings WHERE name = {name} AND vartype <> 'string')), true)
+                 WHERE concat(current_setting({name}, true)) <> {value};"
             )
         };
         self.0.iter().map(restore).collect()
@@ -211,13 +213,15 @@ impl Locking<'_> {
 
     async fn in_effect(&self) -> Result<InEffect, Trouble> {
         // Dynamic SQL may read a setting that no code names. Calls need not agree on such a one.
-        let declared = self.connection.declared.iter().flat_map(|it| it.names());
-        let declared = Vec::from_iter(declared.map(|it| literal(it))).join(", ");
-        let rows = self.connection.texts(&format!(
+        let declared = self.connection.declared.clone().unwrap_or_default().as_array();
+        let rows = self
+            .connection
+            .texts(&format!(
             "SAVEPOINT amalgam;
-             SELECT name, current_setting(name, true), '' FROM unnest(ARRAY[{declared}]::text[]) AS name;
+             SELECT name, current_setting(name, true), '' FROM unnest({declared}) AS name;
              SELECT name, {IN_EFFECT} FROM ({NAMED}) AS named; ROLLBACK TO amalgam; RELEASE amalgam"
-        )).await?;
+        ))
+            .await?;
         let column = |at: usize| {
             Settings(rows.iter().map(|row| (row[0].clone(), row[at].clone())).collect())
         };

@@ -28,10 +28,6 @@ const OWN: [&str; 7] = [
     "max_parallel_workers_per_gather",
 ];
 
-/// PostgreSQL's own settings that code may have changed.
-const CHANGED: &str = "SELECT unnest('{role, search_path, timezone}'::text[])
-                       UNION SELECT lower(name) FROM pg_settings WHERE source = 'session'";
-
 impl Session {
     /// Runs a statement, and makes what it has set the client's own, as if that had said `SET`.
     pub(super) async fn run_code(
@@ -81,9 +77,15 @@ impl Session {
         }
         let mut names = BTreeSet::from_iter(setters.iter().filter_map(|it| it.name.clone()));
         if code.is_opaque() || code.has_any(&["pg_settings"]) || names.contains("all") {
-            names.extend(self.proxy.declared.names().iter().cloned());
             names.extend(self.variables.settings().0.keys().cloned());
-            let changed = self.consult(CHANGED.into(), client).await?;
+            // An extension's setting is listed once its library is loaded, and has its default unless code has set it.
+            let changed = format!(
+                "SELECT unnest({}) EXCEPT SELECT lower(name) FROM pg_settings
+                 UNION SELECT unnest('{{role, search_path, timezone}}'::text[])
+                 UNION SELECT lower(name) FROM pg_settings WHERE source = 'session'",
+                self.proxy.declared.as_array()
+            );
+            let changed = self.consult(changed, client).await?;
             names.extend(changed.first_column().into_iter().flatten());
         }
         let is_ours =

@@ -76,6 +76,17 @@ async fn a_joined_commit_is_refused_if_hidden_sql_may_have_made_a_setting_last()
 }
 
 #[tokio::test]
+async fn to_load_a_library_does_not_count_as_making_its_settings() {
+    let (fleet, proxy) = Proxy::start().await;
+    let (client, call) =
+        (proxy.joining().await, format!("{}; SELECT 1; COMMIT", hidden("SELECT 1")));
+    assert_eq!(joined(&*fleet.begin().await, &client, &call).await.unwrap(), "1");
+    let script =
+        [("SET plpgsql.print_strict_params = on", ""), ("SHOW plpgsql.print_strict_params", "on")];
+    expect(&client, &script).await;
+}
+
+#[tokio::test]
 async fn a_setting_that_is_not_declared_is_refused_by_its_name() {
     let (fleet, proxy) = Proxy::start().await;
     let schema = "

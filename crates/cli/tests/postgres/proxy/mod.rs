@@ -21,7 +21,7 @@ use tokio::process::{Child, Command};
 use crate::fleet::{BINARY, Fleet, eventually};
 
 const PASSWORD: &str = "sesame";
-const SETTINGS: &str = "App.B, app.c,app.cell,app.request,schema.version,session.user_id,local.a";
+const SETTINGS: &str = "App.B, app.c,app.cell,app.request,schema.version,session.user_id,local.a,plpgsql.print_strict_params";
 /// At a login, each of these lets a client join. With the second it may also use tables outside a join.
 const JOINING: &str = "--amalgam.unjoined_writes=refused";
 const MIXED: &str = "--amalgam.unjoined_writes=allowed";
