@@ -44,7 +44,6 @@ pub(crate) struct Server {
     pub coordinator_log: bool,
     pub marks_cuts: bool,
     pub takes_previews: bool,
-    pub takes_recalls: bool,
     pub prepares_when_asked: bool,
     pub duty: Duty,
     /// Its present process has been called, and so may have data in its memory.
@@ -265,7 +264,6 @@ impl Servers {
             (attach.can_bequeath(), attach.can_interrupt());
         server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
         (server.marks_cuts, server.takes_previews) = (attach.marks_cuts(), attach.takes_previews());
-        server.takes_recalls = attach.takes_recalls();
         server.prepares_when_asked = attach.prepares_when_asked();
         server.presence = Presence::Claimed(session);
         self.by_session.insert(session, id);

@@ -135,10 +135,6 @@ pub(super) struct Calls {
     /// How many each other host has to answer, in order of hosts. Every branch is asked for these again and again.
     hosts: Vec<(HostId, u32)>,
     bearer_results: BTreeMap<u64, CallResult>,
-    /// What to tell a token's bearer once its response has arrived.
-    pub listeners: BTreeMap<u64, (HostId, amalgam_wire::peer::Recalled)>,
-    /// The same where a handler has that response, by the handler's call. Its own request goes on until it replies.
-    pub recalled: BTreeMap<u64, Vec<(HostId, amalgam_wire::peer::Recalled)>>,
     pub lineages: Lineages,
 }
 

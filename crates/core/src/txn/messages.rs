@@ -48,7 +48,6 @@ impl Manager {
             Message::Probe(probe) => self.handle_probe(cx, from, probe),
             Message::Redeem(redeem) => self.handle_redeem(cx, from, redeem),
             Message::Dishonoured(refusal) => self.bearers.handle_dishonoured(cx, refusal.id),
-            Message::Recalled(recalled) => super::tokens::handle_recalled(cx, from, recalled),
 
             Message::Prepare(prepare) => self.handle_prepare(cx, from, prepare),
             Message::Commit(commit) => {
@@ -327,13 +326,11 @@ impl Manager {
         &mut self,
         cx: &mut Context,
         from: HostId,
-        Redeem { id, txn, secret, listener }: Redeem,
+        Redeem { id, txn, secret }: Redeem,
     ) {
         let secret = secret[..].try_into().ok();
         let issuer = self.table.get_mut(txn).zip(secret);
-        let listener = listener.map(|name| (from, name));
-        let Some(caller) = issuer.and_then(|(branch, it)| branch.present_token(it, listener))
-        else {
+        let Some(caller) = issuer.and_then(|(branch, it)| branch.present_token(it)) else {
             cx.out.count("tokens_refused");
             return cx.send(from, Dishonoured { id });
         };

@@ -19,10 +19,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use amalgam_wire::{
-    Abort, HostId, Secret, Stamp, Token, TxnId, local,
-    peer::{Recalled, Redeem},
-};
+use amalgam_wire::{Abort, Secret, Stamp, Token, TxnId, peer::Redeem};
 use bytes::Bytes;
 
 use super::{owner::refuse, unreachable};
@@ -71,9 +68,7 @@ impl Bearers {
         }
         self.0.insert(id, Bearer { session, tag, token, since: cx.now });
         let secret = Bytes::copy_from_slice(&token.secret);
-        let server = cx.servers.of(session).map(|it| &cx.servers[it]);
-        let listener = server.filter(|it| it.takes_recalls).map(|it| it.name.clone());
-        cx.send(token.issuer, Redeem { id, txn: token.txn, secret, listener });
+        cx.send(token.issuer, Redeem { id, txn: token.txn, secret });
     }
 
     /// The issuer has found a token good. None if its bearer has gone.
@@ -110,17 +105,6 @@ impl Bearers {
         for (_, Bearer { session, tag, token, .. }) in hopeless {
             refuse(cx, session, tag, unreachable(token.issuer));
         }
-    }
-}
-
-/// Tells a bearer that has asked for it that its response has arrived.
-pub(super) fn handle_recalled(cx: &mut Context, issuer: HostId, recalled: Recalled) {
-    let server = cx.servers.named(&recalled.listener).map(|it| &cx.servers[it]);
-    if let Some(session) = server.filter(|it| it.takes_recalls).and_then(|it| it.ready())
-        && let Ok(secret) = recalled.secret[..].try_into()
-    {
-        let token = Token { txn: recalled.txn, issuer, secret }.to_string();
-        cx.notify(session, local::Recalled { token });
     }
 }
 

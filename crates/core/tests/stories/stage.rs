@@ -546,7 +546,6 @@ impl Stage {
             prepares_when_asked: (name != DATABASE).then_some(true),
             can_interrupt: Some(name.starts_with(STORE)),
             marks_cuts: None,
-            takes_recalls: None,
             takes_previews: Some(self.takes_previews),
         };
         self.ask(server, attach);

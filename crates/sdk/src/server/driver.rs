@@ -46,7 +46,6 @@ impl<S: Server> Door<Visit<S>> {
                 can_interrupt: coordinator_log,
                 marks_cuts: Some(S::MARKS_CUTS),
                 takes_previews: None,
-                takes_recalls: S::TAKES_RECALLS.then_some(true),
             };
             let attached = match socket.run_until(link.ask(attach)).await? {
                 Notice::Attached(attached) => attached,
@@ -146,7 +145,6 @@ async fn run<S: Server>(
                 Notice::Bequeath(Bequeath { txn, committed, heir }) => {
                     handlers.run(server.bequeath(txn, committed, heir));
                 }
-                Notice::Recalled(recalled) => server.recalled(&recalled.token),
                 Notice::CheckpointWanted(_) => handlers.run(checkpoint(&**server)),
                 Notice::MarkCut(MarkCut { name }) => {
                     let link = link.clone();

@@ -74,12 +74,6 @@ pub trait Server: Send + Sync {
     /// backups of its own that can go back to a named point. See `journal/backups.md`.
     const MARKS_CUTS: bool = false;
 
-    /// Whether [`Self::recalled`] is called.
-    ///
-    /// It is off because it costs one more message for each token. Turn it on if another program sends the
-    /// responses, and the server must know when it has. See `journal/postgres-unjoined-writes.md`.
-    const TAKES_RECALLS: bool = false;
-
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step. With
     /// the coordinator log it may be stopped some time before `end`, and the locks must stay until then.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
@@ -87,9 +81,6 @@ pub trait Server: Send + Sync {
     /// Work has come in by a [`Door`], and is about to get its [`Visit`]. A server that keeps state
     /// for each transaction makes it here: a visit can be kept, and used after [`Self::end`].
     fn expect_visit(&self, _txn: &Caller) {}
-
-    /// The issuer of a token that came in by a [`Door`] has its response. This news may be lost, or follow [`Self::end`].
-    fn recalled(&self, _token: &str) {}
 
     /// Asked when a handler, or work behind a door, has rejected its call. Say yes only if it has changed
     /// nothing. Otherwise the transaction is vetoed, so that half a call never commits, as it always is after

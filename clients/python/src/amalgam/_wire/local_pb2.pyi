@@ -88,7 +88,7 @@ class RequestFrame(_message.Message):
     def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
-    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "recalled", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "deadlock", "status", "inspected", "reloaded")
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "deadlock", "status", "inspected", "reloaded")
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
@@ -103,7 +103,6 @@ class NoticeFrame(_message.Message):
     END_FIELD_NUMBER: _ClassVar[int]
     BEQUEATH_FIELD_NUMBER: _ClassVar[int]
     INTERRUPT_FIELD_NUMBER: _ClassVar[int]
-    RECALLED_FIELD_NUMBER: _ClassVar[int]
     FORCED_FIELD_NUMBER: _ClassVar[int]
     SCANNED_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_WANTED_FIELD_NUMBER: _ClassVar[int]
@@ -128,7 +127,6 @@ class NoticeFrame(_message.Message):
     end: End
     bequeath: Bequeath
     interrupt: Interrupt
-    recalled: Recalled
     forced: Forced
     scanned: Scanned
     checkpoint_wanted: CheckpointWanted
@@ -139,7 +137,7 @@ class NoticeFrame(_message.Message):
     status: Status
     inspected: _inspect_pb2.Inspected
     reloaded: Reloaded
-    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., recalled: _Optional[_Union[Recalled, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("version", "hides_ids")
@@ -379,14 +377,8 @@ class Redeem(_message.Message):
     token: str
     def __init__(self, tag: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
 
-class Recalled(_message.Message):
-    __slots__ = ("token",)
-    TOKEN_FIELD_NUMBER: _ClassVar[int]
-    token: str
-    def __init__(self, token: _Optional[str] = ...) -> None: ...
-
 class Attach(_message.Message):
-    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log", "prepares_when_asked", "can_interrupt", "marks_cuts", "takes_previews", "takes_recalls")
+    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log", "prepares_when_asked", "can_interrupt", "marks_cuts", "takes_previews")
     TAG_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     STYLE_FIELD_NUMBER: _ClassVar[int]
@@ -397,7 +389,6 @@ class Attach(_message.Message):
     CAN_INTERRUPT_FIELD_NUMBER: _ClassVar[int]
     MARKS_CUTS_FIELD_NUMBER: _ClassVar[int]
     TAKES_PREVIEWS_FIELD_NUMBER: _ClassVar[int]
-    TAKES_RECALLS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     name: str
     style: _txn_pb2.Style
@@ -408,8 +399,7 @@ class Attach(_message.Message):
     can_interrupt: bool
     marks_cuts: bool
     takes_previews: bool
-    takes_recalls: bool
-    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ..., can_interrupt: _Optional[bool] = ..., marks_cuts: _Optional[bool] = ..., takes_previews: _Optional[bool] = ..., takes_recalls: _Optional[bool] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ..., can_interrupt: _Optional[bool] = ..., marks_cuts: _Optional[bool] = ..., takes_previews: _Optional[bool] = ...) -> None: ...
 
 class Preview(_message.Message):
     __slots__ = ("begins", "records", "has_more")

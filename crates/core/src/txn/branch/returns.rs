@@ -51,9 +51,6 @@ impl Branch {
         if !self.calls.is_for(reply.call, server) {
             return;
         }
-        for (host, news) in self.calls.recalled.remove(&reply.call).unwrap_or_default() {
-            cx.send(host, news);
-        }
         // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
         if let Some(Answer::Aborted(abort)) = &mut reply.result.answer
             && abort.reason() == Reason::Deadlock

@@ -1,9 +1,7 @@
 //! The issuer's side of a [token](crate::txn::tokens): a call that stays outstanding until the token is recalled.
 
 use amalgam_wire::{
-    Abort, Answer, CallResult, HostId, Reason, Secret, Stamp,
-    local::Recall,
-    peer::{Objection, Recalled},
+    Abort, Answer, CallResult, Reason, Secret, Stamp, local::Recall, peer::Objection,
 };
 use bytes::Bytes;
 
@@ -21,19 +19,11 @@ use crate::{
 const DIGEST_BYTES_MAX: usize = 64;
 
 impl Branch {
-    /// Somebody shows a token. The first to do so is called in its name, and is told of its recall if it is a `listener`.
-    pub fn present_token(
-        &mut self,
-        secret: &Secret,
-        listener: Option<(HostId, String)>,
-    ) -> Option<Caller> {
+    /// Somebody shows a token. The first to do so is called in its name.
+    pub fn present_token(&mut self, secret: &Secret) -> Option<Caller> {
         let (call, presented) = self.calls.token(secret)?;
         let is_first = *presented == Presented::Never || planted!("token-twice");
         is_first.then(|| *presented = Presented::Once)?;
-        if let Some((host, listener)) = listener {
-            let news = Recalled { listener, txn: self.txn, secret: Bytes::copy_from_slice(secret) };
-            self.calls.listeners.insert(call.stamp.sequence, (host, news));
-        }
         Some(Caller::Token(call.stamp))
     }
 
@@ -62,14 +52,6 @@ impl Branch {
             Presented::WithoutReceipt => {}
             _ if recall.has_receipt || planted!("no-receipt") => {
                 *presented = Presented::WithReceipt;
-                if let Some((host, news)) = self.calls.listeners.remove(&call.stamp.sequence) {
-                    match call.caller.within() {
-                        Some(handler) => {
-                            self.calls.recalled.entry(handler).or_default().push((host, news))
-                        }
-                        None => cx.send(host, news),
-                    }
-                }
                 self.close_token_if_done(cx, shared, call.stamp);
             }
             _ => {

@@ -169,7 +169,6 @@ impl Machine {
             prepares_when_asked: Some(true),
             can_interrupt: Some(coordinator_log),
             marks_cuts: None,
-            takes_recalls: None,
             takes_previews: Some(durability == Durability::Recoverable),
         };
         Self {
