@@ -40,6 +40,17 @@ It costs one round trip to the callee, which reaches no daemon. It runs while th
 Its price is CPU in Python's clients. The audit's `tower_under_kills` sends half of its calls by HTTP, and needs 1,000 commits. We ran it with debug builds, on four cores of a machine with a load of 75 to 91.
 Beside two other clusters it made 578, and so failed, with every promise kept. Alone it made 1,046, and 1,588 with Python's handshake taken out. Those are single runs, and no release build was measured.
 
+An independent check looked for waste, and found none of ours. With each client, 150 requests and their handshakes shared one connection. Building the handshake took 60 to 85 µs. The rest is the client's price for any request.
+These are the caller's CPU times for one request, from two alternating runs with a debug build on a busy machine:
+
+| client | with the handshake | `unchecked` |
+| --- | --- | --- |
+| httpx | 3.7 to 3.8 ms | 2.6 to 2.9 ms |
+| httpx, async, as in the audit | 4.3 to 4.6 ms | 2.6 to 2.7 ms |
+| requests | 4.4 to 4.5 ms | 2.9 to 3.0 ms |
+| urllib3 | 3.1 to 3.4 ms | 2.4 to 2.6 ms |
+| aiohttp | 1.7 to 2.1 ms | 1.4 ms |
+
 An answer that says to log in or to try later is passed on as the response, as it was before. Any other vetoes, a 500 too, so that a service which acts on every method is not asked again and again.
 Such a service remains: it breaks HTTP's rule that `OPTIONS` is safe. So does a balancer whose servers differ. After a handshake, a 500 without a receipt is still retried, since that is how a callee that joins by hand reports a lost proxy.
 
@@ -54,8 +65,10 @@ requests, aiohttp and urllib3 follow redirects by default, which would take the 
 | Run the hooks as the response closes | A worker would wait for an owner that may be about to call it again |
 | **Middleware that swaps in a joined connection, and a decorator as the block** | Chosen. One alias serves migrations, ordinary requests and joins |
 
-The hooks wait in a thread, which asks the daemon. A transaction that changes nothing has no lasting outcome, so a request with hooks makes PostgreSQL assign an id, and thereby counts as a writer.
+The hooks wait in a thread, which asks the daemon. A transaction that changes nothing has no lasting outcome, so a request with hooks writes an empty logical message. [Asking for PostgreSQL's id was not enough](bugs/django-drops-a-readers-hooks.md).
 They are lost with their process, as in Django. Keeping them would mean pickling closures.
+
+A Django program that joins by hand cannot be refused. It sends the proxy the same login and the same statements as any program on psycopg, and need not import our package. Only a guess from the look of its SQL could tell them apart.
 
 ## Reproducers that needed an upgrade step
 Their checks are unchanged.

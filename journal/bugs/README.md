@@ -211,6 +211,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A server's force waited for room that only its own checkpoint could free](diary-waited-for-its-own-garbage.md) | fixed |
 |  | [`fleet discard --on` panicked for a host that does not exist](discard-on-an-unknown-host-panics.md) | fixed |
 |  | [Django runs its `on_commit` hooks for joined work that then aborts](django-commit-hook-runs-for-an-abort.md) | fixed |
+|  | [Django's `on_commit` hooks are dropped without a word if their transaction commits and has only read](django-drops-a-readers-hooks.md) | fixed |
+|  | [Without the middleware, a `@joined` Django view does its work for the handshake, and keeps it](django-view-works-for-the-handshake.md) | fixed |
 | H15 | [Removing the dead host that a group waited for was refused, because the group waited](documented-cure-was-refused.md) | fixed |
 |  | [Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host](doubted-user-hid-its-honest-servers.md) | fixed |
 |  | [`fleet drain` of another host, or `fleet resume`, silently completes an abandoned removal, and puts later commits out of reach](drain-completes-an-abandoned-removal.md) | fixed |

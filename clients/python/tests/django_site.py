@@ -16,9 +16,10 @@ from amalgam.django import joined
 
 DATABASE = {"ENGINE": "django.db.backends.postgresql", "NAME": "shop", "USER": "app", "PORT": 6432}
 DATABASE |= {"HOST": os.environ["PROXY"], "ATOMIC_REQUESTS": os.environ["ATOMIC"] == "True"}
+JOIN = [] if "NO_JOIN" in os.environ else ["amalgam.django.Join"]
 settings.configure(
     DATABASES={"default": DATABASE},
-    MIDDLEWARE=["amalgam.django.Join", f"{__name__}.Sorry"],
+    MIDDLEWARE=[*JOIN, f"{__name__}.Sorry"],
     ROOT_URLCONF=__name__,
     ALLOWED_HOSTS=["*"],
     SECRET_KEY="test",

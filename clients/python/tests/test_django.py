@@ -34,6 +34,18 @@ for name in ["aborted", "committed"]:
         {"committed": 1}[name]
 """
 
+# It is given a token, and the patience of a hook and of an exit.
+IMPATIENT = """
+import logging, sys
+import amalgam.django, django_site
+
+logging.basicConfig(filename="log")
+amalgam.django._PATIENCE_S, amalgam._hooks._EXIT_PATIENCE_S = map(float, sys.argv[2:])
+with amalgam.django.join(sys.argv[1]):
+    django_site.bump()
+    django_site.announce("unsure")
+"""
+
 
 class Site:
     def __init__(self, cluster, host, proxy):
@@ -140,3 +152,31 @@ def test_a_token_from_carry_joins_and_holds_hooks_until_the_process_exits(site):
     argv = ["env", "ATOMIC=False", f"PYTHONPATH={TESTS}", sys.executable, "-c", BY_CARRY]
     assert site.cluster.spawn(1, *argv).wait() == 0
     assert (site.total(), site.sent()) == (1, ["committed 1"])
+
+
+@pytest.mark.parametrize(
+    ("patience", "why"), [(["0.1", "600"], "unknown"), (["600", "0.1"], "process is exiting")]
+)
+def test_hooks_whose_outcome_is_unknown_are_dropped_and_named(site, patience, why):
+    def bill(token):
+        argv = ["env", "ATOMIC=False", f"PYTHONPATH={TESTS}", sys.executable, "-c", IMPATIENT]
+        assert site.cluster.spawn(1, *argv, token, *patience).wait() == 0
+        return token
+
+    with site.host.transaction() as tx:
+        tx.carry(bill, receipt=lambda token: token)
+        txn = tx.id
+    assert (site.total(), site.sent()) == (1, [])
+    log = (site.cluster.directory / "log").read_text()
+    assert all(it in log for it in ["ERROR:amalgam", "announce", why, f"amalgam outcome {txn}"]), (
+        log
+    )
+
+
+def test_a_joined_view_without_the_middleware_does_no_work_for_a_transaction(site):
+    site.start(GUNICORN, False, "NO_JOIN=1")
+    for how in ["writes", "async/writes"]:
+        with pytest.raises(Vetoed, match="handshake"):
+            site.post(how)
+    assert (site.total(), site.sent()) == (0, [])
+    assert httpx.post(f"{site.url}/writes", trust_env=False).text == "1"

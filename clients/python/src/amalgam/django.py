@@ -14,6 +14,7 @@ from typing import Any, TypeVar, cast
 
 from asgiref.sync import iscoroutinefunction, sync_to_async
 from django.conf import settings
+from django.core.exceptions import ImproperlyConfigured
 from django.db import DEFAULT_DB_ALIAS, connections, transaction
 from django.db import Error as DatabaseError
 from django.http import HttpRequest, HttpResponse, HttpResponseBase, StreamingHttpResponse
@@ -80,6 +81,7 @@ def joined(view: View) -> View:
     @functools.wraps(view)
     def run(*args: Any, **kwargs: Any) -> Any:
         if (part := _current.get()) is None:
+            _refuse_a_token(args)
             return view(*args, **kwargs)
         with part.block():
             return _with_whole_body(view(*args, **kwargs))
@@ -87,11 +89,21 @@ def joined(view: View) -> View:
     @functools.wraps(view)
     async def run_async(*args: Any, **kwargs: Any) -> Any:
         if (part := _current.get()) is None:
+            _refuse_a_token(args)
             return await view(*args, **kwargs)
         with part.block():
             return await sync_to_async(_with_whole_body)(await view(*args, **kwargs))
 
     return cast(View, run_async if iscoroutinefunction(view) else run)
+
+
+def _refuse_a_token(args: tuple[Any, ...]) -> None:
+    """Without `Join` the view would commit by itself, and would do so for the handshake too."""
+    # A method's request comes second. Frameworks wrap it in types of their own.
+    if any(TOKEN_HEADER in getattr(it, "headers", ()) for it in args[:2]):
+        raise ImproperlyConfigured(
+            "a request with a token has not joined: list `amalgam.django.Join` first in MIDDLEWARE"
+        )
 
 
 @contextmanager
@@ -168,8 +180,9 @@ class _Part:
                 ensure_reachable(host)
             except Disconnected as error:
                 raise Vetoed(f"`on_commit` needs the daemon: set AMALGAM_SOCKET. {error}") from None
-            # A transaction that changes nothing leaves no outcome to wait for.
-            self._ask("SELECT pg_current_xact_id()")
+            # The outcome of a transaction that only reads is "no effect", even if it commits.
+            # This is a write that needs no table, and takes no lock.
+            self._ask("SELECT pg_logical_emit_message(true, 'amalgam', '')::text")
         with connection.wrap_database_errors:
             connection.connection.commit()
         if hooks:
