@@ -17,6 +17,8 @@ Three wrong answers came from one question, "what became of this id?".
 
 A checkpoint, and a commit that a one-phase server on another host must be able to ask about, were forced already. They count as having taken effect.
 
+One user does need to know whether a reader committed: Django's `on_commit` hooks, in a request that wrote nothing. Its test failed once readers had no effect. So a request with hooks emits an empty message for logical decoding, which counts as a write and takes no lock.
+
 ## Ids
 [The first attempt](proved-ids-and-rechecks.md) had a proof before each begin. A local commit took 18 packets in place of 12, and nothing began while guardians stalled. Random bits in each id would take 64 bits a commit for a day, in place of one. A lease fails, since the clock goes back too.
 
