@@ -8,7 +8,7 @@ use amalgam_wire::{
     replica::{Body, Point},
 };
 
-use crate::stage::{Process, Stage, hears};
+use crate::stage::{Process, Stage, hears, replicas};
 
 fn warm(mut stage: Stage, host: HostId) -> (Stage, Process, Process) {
     let (owner, store) = (stage.owner(0), stage.server(host, "store"));
@@ -94,7 +94,7 @@ fn a_request_for_the_force_is_repeated_if_it_or_its_answer_is_lost() {
 #[test]
 fn a_return_that_no_guardian_holds_is_never_shown() {
     let (mut stage, owner, store) = warm(Stage::new(12), 4);
-    stage.lose(|from, to, _| from == 4 && (5..8).contains(&to));
+    stage.lose(|from, to, _| from == 4 && (5..4 + replicas()).contains(&to));
     stage.write_once(owner, store);
     stage.pass_ms(4000);
     assert_eq!(stage.returned(owner), Err(Reason::Failure));
