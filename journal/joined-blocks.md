@@ -51,6 +51,8 @@ These are the caller's CPU times for one request, from two alternating runs with
 | urllib3 | 3.1 to 3.4 ms | 2.4 to 2.6 ms |
 | aiohttp | 1.7 to 2.1 ms | 1.4 ms |
 
+That check ran `tower_under_kills` once more, on the same four cores at a load of 96. It made 944 commits, and so missed the floor again.
+
 An answer that says to log in or to try later is passed on as the response, as it was before. Any other vetoes, a 500 too, so that a service which acts on every method is not asked again and again.
 Such a service remains: it breaks HTTP's rule that `OPTIONS` is safe. So does a balancer whose servers differ. After a handshake, a 500 without a receipt is still retried, since that is how a callee that joins by hand reports a lost proxy.
 
