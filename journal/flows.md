@@ -39,6 +39,10 @@ We tried to leave the first call of a fan-out without a label, as it was. But a 
 | 0.3.0 | new | A handler or a numbered task that has called both before and after another's use of a key clashes with it. That covers what 0.3.0 caught. It also vetoes tasks that interleave sound calls on one key, which the old `transact` then runs one by one |
 | new | 0.3.0 | The server takes labels for tasks, and checks as before. It misses an owner that reads before a task of its own changes the key. So upgrade servers first |
 
+We ran Python's tests of flows on daemons of 0.3.0. On two mixes of old and new daemons, old and new Python owners then ran seven programs against new stores and an old one. None lost an update, and those without a clash committed at their first try.
+
+The outside reproducer `sqlsvc` needs one `mut` before its `txn`.
+
 ## What it costs
 - A flow that makes one call at a time sends what it did. Each call of a fan-out has one label of 8 bytes, where the daemon used to add one to all but the first. So a fan-out costs one label more in Rust, and none in Python.
 - A store keeps one entry for each key in an ordered map and one in a hash map, where it had two hash maps and a history with three collections. This was not timed.

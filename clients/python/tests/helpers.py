@@ -46,3 +46,7 @@ async def storing(
         yield
     finally:
         task.cancel()
+
+
+class Interrupted(BaseException):
+    """Aborts its block at once. An `Exception` would first be confirmed."""

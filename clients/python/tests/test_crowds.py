@@ -8,7 +8,7 @@ from contextlib import AsyncExitStack
 
 import pytest
 from cluster import eventually
-from helpers import once, once_async, storing
+from helpers import Interrupted, once, once_async, storing
 
 from amalgam import AsyncHost, Host, Overload, Vetoed
 
@@ -41,13 +41,13 @@ async def test_a_store_makes_replies_no_faster_than_it_can_send_them(cluster):
         return bytes(1_000_000)
 
     async with storing(cluster, 1, "s", answer), AsyncHost(cluster.socket(1)) as host:
-        with pytest.raises(KeyError):
+        with pytest.raises(Interrupted):
             async with host.transaction() as tx:
                 calls = asyncio.gather(*(tx.call(1, "s", "") for _ in range(100)))
                 await asyncio.to_thread(eventually, lambda: made)
                 await asyncio.sleep(0.2)
                 calls.cancel()
-                raise KeyError
+                raise Interrupted
     assert len(made) < 20
 
 
@@ -58,12 +58,12 @@ async def test_a_store_that_is_far_behind_turns_calls_away(cluster):
         return b""
 
     async with storing(cluster, 1, "s", work), AsyncHost(cluster.socket(0), timeout=6) as host:
-        with pytest.raises(KeyError):
+        with pytest.raises(Interrupted):
             async with AsyncExitStack() as blocks:
                 owners = [await blocks.enter_async_context(host.transaction()) for _ in range(100)]
                 calls = (tx.call(1, "s", "") for tx in owners)
                 ends = await asyncio.gather(*calls, return_exceptions=True)
-                raise KeyError
+                raise Interrupted
     assert any(isinstance(it, Overload) and "behind" in str(it) for it in ends)
 
 

@@ -3,7 +3,7 @@ import signal
 
 import pytest
 from cluster import Cluster, eventually
-from helpers import once, once_async, serving
+from helpers import Interrupted, once, once_async, serving
 from services import bank
 
 import amalgam
@@ -209,12 +209,12 @@ async def test_an_abort_is_forced_first_unless_the_server_prepares_only_when_ask
         serving(cluster, 0, "gate", Style.TWO_PHASE, gate, **traits),
         AsyncHost(cluster.socket(0)) as host,
     ):
-        with pytest.raises(LookupError):
+        with pytest.raises(Interrupted):
             async with host.transaction() as tx:
                 await tx.call(0, "gate", "")
                 for guardian in (1, 2):
                     cluster.signal_daemon(guardian, signal.SIGSTOP)
-                raise LookupError
+                raise Interrupted
         end = asyncio.ensure_future(gate.ends.get())
         heard, _ = await asyncio.wait([end], timeout=30 if is_declared else 2)
         for guardian in (1, 2):

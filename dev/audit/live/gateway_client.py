@@ -11,6 +11,7 @@ from typing import Any
 
 import amalgam
 
+from .recording import Abandon
 from .steps import straggle
 
 REPEAT_FOR_S = 2
@@ -59,7 +60,7 @@ class Gateway:
             async with asyncio.timeout(GIVE_UP_AFTER_S):
                 tx = Handle(self, await self.post("transactions", idle_ms=60_000))
                 yield tx
-        except Exception as error:
+        except (Exception, Abandon) as error:
             if tx:
                 straggle(functools.partial(tx.send, "abort"), 0)
             if isinstance(error, TimeoutError):

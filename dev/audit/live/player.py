@@ -9,7 +9,7 @@ import amalgam
 from record import SECOND, cell, committed, name, places
 from traffic import add, read
 
-from .recording import Quit, Recording, ending
+from .recording import Abandon, Recording, ending
 from .rejections import in_python, in_rust
 from .steps import Steps, Unreachable, accepted_forgeries
 
@@ -130,7 +130,7 @@ class Player:
                     if plan.get("end") == "abandon":
                         await host.close()
                     if "end" in plan:
-                        raise Quit
+                        raise Abandon
                     attempt["commit_us"] = self.now()
                     cleanup.callback(asyncio.create_task(self.ask_around(attempt)).cancel)
                 attempt.update(outcome="committed")
@@ -138,7 +138,7 @@ class Player:
                 attempt.update(outcome="unknown")
             except amalgam.Aborted as abort:
                 attempt.update(ending(abort))
-            except Quit:
+            except Abandon:
                 attempt.update(outcome="aborted", reason="requested")
             except (amalgam.Error, Unreachable) as error:
                 attempt.update(outcome="aborted", reason="failure", detail=repr(error))

@@ -6,6 +6,10 @@ from record import every_step, name
 from .steps import Steps
 
 
+class Abandon(BaseException):
+    """Aborts at once, where an `Exception` would first be confirmed."""
+
+
 class Quit(Exception):
     pass
 

@@ -243,4 +243,5 @@ class Host:
                 raise
             bridge.wait(tx._finish())
         finally:
+            tx._flows.close()  # At exit, the loop may never get to it.
             bridge.post(tx._drop)

@@ -9,7 +9,7 @@ import re
 import sys
 import threading
 import weakref
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 from ._errors import Aborted, Vetoed
@@ -35,7 +35,7 @@ class Flows:
         self._depth = handler[1] + 1 if handler else 0
         self._tasks: weakref.WeakKeyDictionary[asyncio.Task[Any], int] | None = None
         #: The latest job of each thread or greenlet, and its flow.
-        self._jobs: dict[object, tuple[FrameType, int]] = {}
+        self._jobs: dict[object, tuple[CodeType | FrameType, int]] = {}
         self._names: dict[int, str] = {}
 
     def current(self) -> int:
@@ -43,11 +43,12 @@ class Flows:
         work = runner()
         if work is self.root and work is not None:
             return 0
-        if isinstance(work, FrameType):
+        if isinstance(work, CodeType | FrameType):
             greenlet = getattr(sys.modules.get("greenlet"), "getcurrent", lambda: None)()
             worker = threading.get_ident(), id(greenlet)
             if worker not in self._jobs or self._jobs[worker][0] is not work:
-                name = f"`{work.f_code.co_qualname}` in {threading.current_thread().name}"
+                code = work.f_code if isinstance(work, FrameType) else work
+                name = f"`{code.co_qualname}` in {threading.current_thread().name}"
                 self._jobs[worker] = work, self._add(name)
             return self._jobs[worker][1]
         if work is None:
@@ -81,14 +82,16 @@ class Flows:
         return number
 
 
-def runner() -> asyncio.Task[Any] | FrameType | None:
+def runner() -> asyncio.Task[Any] | CodeType | FrameType | None:
     """The task, or the first frame of the thread, job or greenlet. None in a loop's callback."""
     if asyncio._get_running_loop():
         return asyncio.current_task()
     frame = sys._getframe()
     while (outer := frame.f_back) and _package_of(outer) not in _POOLS:
         frame = outer
-    return frame
+    # The program itself runs only once, and its frame would keep all its globals alive at exit.
+    is_program = outer is None and frame.f_code.co_name in ("<module>", "_run_module_as_main")
+    return frame.f_code if is_program else frame
 
 
 def _package_of(frame: FrameType) -> str:

@@ -49,13 +49,18 @@ async fn a_chain_that_passes_every_host_three_times_commits_or_aborts_whole() {
 async fn one_server_is_reached_by_three_paths_at_once() {
     let fleet = with_stores().await;
     let mut txn = fleet.hosts[0].begin().await.unwrap();
-    tokio::try_join!(
-        txn.call(1, "disk", "via 3 disk put a 1 put same x"),
-        txn.call(2, "disk", "via 3 disk put b 2 put same x"),
-        txn.call(3, "disk", "put c 3 put same x"),
-    )
-    .unwrap();
+    let by_three_paths = |txn: &mut amalgam::Caller, more: &str| {
+        futures::future::try_join3(
+            txn.call(1, "disk", format!("via 3 disk put a 1{more}")),
+            txn.call(2, "disk", format!("via 3 disk put b 2{more}")),
+            txn.call(3, "disk", format!("put c 3{more}")),
+        )
+    };
+    by_three_paths(&mut txn, "").await.unwrap();
     txn.commit().await.unwrap();
+    expect(&fleet, &[(3, "a", "1"), (3, "b", "2"), (3, "c", "3")]).await;
+    // Paths that share a key are flows that clash, so they commit in the retry.
+    fleet.hosts[0].transact(|mut txn| by_three_paths(&mut txn, " put same x")).await.unwrap();
     expect(&fleet, &[(3, "a", "1"), (3, "b", "2"), (3, "c", "3"), (3, "same", "x")]).await;
 }
 

@@ -8,7 +8,7 @@ import amalgam
 from amalgam import store
 
 
-class Abandoned(Exception):
+class Abandoned(BaseException):
     pass
 
 
@@ -28,7 +28,7 @@ class Owner:
             case ["commit"]:
                 self.block.close()
             case ["abort"]:
-                with suppress(Abandoned, amalgam.Transient), self.block:
+                with suppress(Abandoned), self.block:
                     raise Abandoned
             case ["resolve", txn]:
                 return "committed" if self.host.resolve(amalgam.TxnId.parse(txn)) else "aborted"
