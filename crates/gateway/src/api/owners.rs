@@ -66,7 +66,7 @@ impl Gateway {
     }
 
     fn own(&self, txn: Transaction, idle: Duration) -> Response<Begun> {
-        let (caller, id, age) = (Caller::clone(&txn), txn.id().to_string(), txn.age());
+        let (caller, id, age) = (txn.shared(), txn.id().to_string(), txn.age());
         let session = self.sessions.open(Role::Owner(txn), caller, None, idle)?;
         Ok(Json(Begun { handle: session.handle.clone(), id, age }))
     }
