@@ -32,7 +32,7 @@ The check is at a branch's start, and not when a session is lent, so that a migr
 | option | verdict |
 | --- | --- |
 | Look for a loader among the sessions | What we had. It missed one that stalls, and took a bulk writer for one |
-| The table's `create_time` | In MariaDB that is the time of a file's last change, so a `chown` would stop the program |
+| The table's `create_time` | In MariaDB that is the time of a file's last change, so by itself a `chown` would stop the program. It [only tells apart servers with equal ids](bugs/java-load-into-a-new-server-passes.md) |
 | **The table's oid, or InnoDB's `table_id`, with its server** | It changes with a load, and survives a restart. So does `OPTIMIZE` change it, which costs one statement |
 | Accept by a command of Amalgam's | One for each name and host. **A row in the table** serves them all, and a later dump cannot replay it, since it names the identity |
 
@@ -40,6 +40,6 @@ A branch checks again after it has written its receipt. Otherwise a session that
 
 A replica of MariaDB numbers its tables itself, and a failover must not wait for an operator. So a server with another `server_id` is accepted if it has replicated, as `gtid_slave_pos` or Galera shows. A fresh server with a dump has not.
 
-Three loads pass, which is why the manual says to stop all programs for one: a load that a name meets at its very first start; one into a server that has replicated, under another id; and one into a fresh MariaDB with the same `server_id`, where the table happens to get its old number.
+Three loads pass, which is why the manual says to stop all programs for one: a load that a name meets at its very first start; one into a server that has replicated, under another id; and one into a fresh MariaDB with the same ids, which has restarted since. [The last two are an open bug](bugs/java-load-into-another-server-may-pass.md).
 
 **Cost.** One more query for each branch. It was not timed. MySQL's queries were not run: there the identity is the `create_time`, which MySQL 8 keeps in its dictionary.

@@ -111,4 +111,33 @@ public class EngineTest extends Fixture {
       Rig.sql("REVOKE " + right + " ON " + cell + ".notes FROM " + user);
     }
   }
+
+  /** Open: journal/bugs/java-engine-check-misses-some-tables.md. */
+  @Test
+  public void expectedToFailRowInOneThatIsMadeDuringItsBranchIsUndone() throws Exception {
+    var books = amalgam.dataSource(cell, database);
+    manager.begin();
+    ReceiptTest.bill(books);
+    makeTable("MyISAM");
+    Biller.sql(books, NOTE);
+    manager.rollback();
+    assertEquals("it should be empty", List.of("1"), Biller.sql(database, "SELECT n FROM notes"));
+  }
+
+  /** Open: journal/bugs/java-engine-check-misses-some-tables.md. */
+  @Test
+  public void expectedToFailRowThatAnotherUsersTriggerWritesIsUndone() throws Exception {
+    makeTable("MyISAM");
+    Biller.sql(database, "CREATE TRIGGER note AFTER INSERT ON bills FOR EACH ROW " + NOTE);
+    var user = cell + "@localhost";
+    Rig.sql("CREATE USER " + user);
+    Rig.sql("GRANT PROCESS ON *.* TO " + user);
+    Rig.sql("GRANT ALL ON test.* TO " + user);
+    Rig.sql("GRANT INSERT ON " + cell + ".bills TO " + user);
+    var books = amalgam.dataSource(cell, new MariaDbDataSource(Rig.url().replace("root", cell)));
+    manager.begin();
+    Biller.sql(books, "INSERT INTO " + cell + ".bills VALUES (1)");
+    manager.rollback();
+    assertEquals("it should be empty", List.of("1"), Biller.sql(database, "SELECT n FROM notes"));
+  }
 }

@@ -27,6 +27,11 @@ final class Loads {
   private static final String OUR_TABLE =
       " FROM information_schema.TABLES"
           + " WHERE table_schema = DATABASE() AND table_name = 'amalgam_branches'";
+  /** New servers give out the same ids, so the time must tell their tables apart. */
+  private static final String MARIADB_MADE = "SELECT UNIX_TIMESTAMP(create_time)" + OUR_TABLE;
+  /** That time is of a file's last change, so it also moves with a chown between two runs. */
+  private static final String IS_FROM_EARLIER_RUN =
+      "SELECT 1 FROM DUAL WHERE ? + 0 <= (UUID_SHORT() >> 24) & 0xFFFFFFFF";
   /** A user of MySQL need not be able to read InnoDB's ids. */
   private static final String MYSQL_TABLE =
       "SELECT CONCAT(UNIX_TIMESTAMP(create_time), '@', @@GLOBAL.server_id)" + OUR_TABLE;
@@ -40,6 +45,8 @@ final class Loads {
   private final Resource resource;
   private final DdlCache<String> identities = new DdlCache<>(Loads::askInnoDb);
   private volatile String lastLogged;
+  /** The run of the server that last had the accepted table. Within it, an id is unique. */
+  private volatile String lastOrigin;
 
   Loads(Resource resource) {
     this.resource = resource;
@@ -62,6 +69,7 @@ final class Loads {
     String table = identity(session);
     String logged = logged();
     if (table.equals(logged)) {
+      lastOrigin = session.origin;
       return null;
     } else if (logged != null
         && !isSuccessor(table, logged, session)
@@ -74,18 +82,21 @@ final class Loads {
       throw new SQLException(away.getMessage(), "08004", away);
     }
     lastLogged = table;
+    lastOrigin = session.origin;
     return null;
   }
 
   /** Whether the identity differs for another reason than a load. */
-  private static boolean isSuccessor(String table, String logged, Session session)
-      throws SQLException {
+  private boolean isSuccessor(String table, String logged, Session session) throws SQLException {
     String[] now = table.split("@");
     String[] before = logged.split("@");
     if (session instanceof PostgresSession) {
       return now[0].equals(before[0]) && (now.length == 1 || before.length == 1);
     } else if (before.length == 1) {
       return logged.equals(session.value(FORMER_NAME));
+    } else if (now[0].equals(before[0]) && now[1].equals(before[1])) {
+      return session.origin.equals(lastOrigin)
+          || session.value(IS_FROM_EARLIER_RUN, now[2]) != null;
     }
     // A replica that takes over has numbered its tables itself.
     return !now[1].equals(before[1]) && session.value(HAS_REPLICATED) != null;
@@ -107,7 +118,7 @@ final class Loads {
     if (table == null) {
       throw new SQLException("the database has no InnoDB table amalgam_branches", "08004");
     }
-    return table;
+    return session instanceof MariaDbSession ? table + "@" + session.value(MARIADB_MADE) : table;
   }
 
   /** While the daemon is away, its last word will do. */
