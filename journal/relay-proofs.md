@@ -19,7 +19,8 @@ lost 10 of 20 events that way. Three more faults had the same root: the relay to
 Without the mark, a job that always takes 130 s would repeat for ever. It is the weaker proof, since it assumes that a disk loses only a tail. So it counts only
 for an event that is older than two thirds of the window, where a repeat may come too late.
 
-The repeat must come in time, so the relay reviews all held events three times in each window, if the stream may drop messages and is not on its own server.
+The repeat must come in time, so the relay reviews all held events four times in each window, if the stream may drop messages and is not on its own server.
+Three were too few: behind a backlog a review takes three times as long as the deliveries before it, and the third came just after the window. [It also sends for no longer than one such interval](bugs/relay-repeats-a-long-list-for-ever.md).
 
 ## What it costs
 Counted, not timed:
@@ -28,8 +29,8 @@ Counted, not timed:
 | --- | --- | --- |
 | on the relay's own lone server | none | 150 s |
 | elsewhere, and it drops nothing | 1 | 150 s |
-| elsewhere, and it is consumed at once | 3 | up to 40 s |
-| elsewhere, with limits that it does not reach | 4 or 5 | 150 s |
+| elsewhere, and it is consumed at once | 3 | up to 28 s |
+| elsewhere, with limits that it does not reach | about 6 | 150 s |
 
 A relay that was down for longer than the window has no proof, and repeats what was consumed meanwhile. So does each `--drain` that comes that late. If it then left, the next
 would repeat them again. So a drain that has repeated something stays until it has a proof.

@@ -1,6 +1,6 @@
 //! Takes a topic's events to a sink, and deletes each once it is safe there.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use amalgam::{
     Bytes, Host, Reason,
@@ -44,16 +44,17 @@ impl<'a> Courier<'a> {
             self.reviewed_all = None;
         }
         if self.until_review().is_zero() {
-            let began = Instant::now();
-            self.review(true).await?;
-            self.reviewed_all = Some(began);
+            self.reviewed_all = Some(self.review_all().await?);
         } else if self.reviewed.elapsed() > REVIEW_INTERVAL {
-            self.review(false).await?;
+            if !self.review(false).await? {
+                self.reviewed_all = Some(self.review_all().await?);
+            }
             self.reviewed = Instant::now();
         }
         let count = events.len();
         // After that claim another relay may have delivered the rest, so it must be fetched again.
-        let claimed = events.into_iter().take_while(|_| Instant::now() < claimed_until);
+        let until = claimed_until.min(Instant::now() + self.sending_time().min(Topic::CLAIM));
+        let claimed = events.into_iter().take_while(|_| Instant::now() < until);
         self.update(claimed, async |event| self.deliver(event).await).await.map(|()| count)
     }
 
@@ -63,30 +64,57 @@ impl<'a> Courier<'a> {
         self.reviewed_all.map_or(Duration::ZERO, |at| interval.saturating_sub(at.elapsed()))
     }
 
+    /// For how long events may be sent in a row. After that they need a review, or their proof would be gone.
+    fn sending_time(&self) -> Duration {
+        self.sink.review_interval().unwrap_or(Duration::MAX)
+    }
+
     /// Whether a drain may leave the held events to the next run. That may come too late for a proof, and
     /// repeat them. So a run that has repeated some stays, or each run would do so again.
     pub async fn may_leave(&self) -> Result<bool> {
         if self.sink.review_interval().is_none() {
             return Ok(true);
-        } else if !self.sink.has_repeated() {
-            self.review(true).await?;
+        } else if self.sink.repeats() == 0 {
+            self.review_all().await?;
         }
         let fetch = |txn| async move { self.topic.fetch_held(&txn, None).await };
-        Ok(!self.sink.has_repeated() || self.host.transact(fetch).await?.is_empty())
+        Ok(self.sink.repeats() == 0 || self.host.transact(fetch).await?.is_empty())
     }
 
-    /// Deletes the held events that are safe by now, and delivers the lost ones again.
-    async fn review(&self, checks_all: bool) -> Result<()> {
-        let mut last = None;
+    /// Returns when the review began that has reached the last held event.
+    async fn review_all(&self) -> Result<Instant> {
+        loop {
+            let began = Instant::now();
+            if self.review(true).await? {
+                return Ok(began);
+            }
+        }
+    }
+
+    /// Deletes the held events that are safe by now, and delivers the lost ones again. Returns false if it has
+    /// stopped because those repeats need a review. Otherwise a long list would be repeated for ever.
+    async fn review(&self, checks_all: bool) -> Result<bool> {
+        let (mut last, repeats) = (None, self.sink.repeats());
+        let first_repeat = Cell::new(None);
+        let has_time = || {
+            if first_repeat.get().is_none() && self.sink.repeats() > repeats {
+                first_repeat.set(Some(Instant::now()));
+            }
+            first_repeat.get().is_none_or(|at| at.elapsed() < self.sending_time())
+        };
         loop {
             let after = last.as_ref();
             let fetch = |txn| async move { self.topic.fetch_held(&txn, after).await };
             let mut held = self.host.transact(fetch).await?;
             // A store with an earlier SDK holds none, and answers with its new events.
             held.retain(|event| event.receipt.is_some() && (checks_all || self.sink.is_due(event)));
-            let Some(newest) = held.last() else { return Ok(()) };
+            let Some(newest) = held.last() else { return Ok(true) };
             last = Some(newest.clone());
-            self.update(held, async |event| self.check(event).await).await?;
+            let in_time = held.into_iter().take_while(|_| has_time());
+            self.update(in_time, async |event| self.check(event).await).await?;
+            if !has_time() {
+                return Ok(false);
+            }
         }
     }
 

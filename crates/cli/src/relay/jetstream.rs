@@ -21,6 +21,7 @@ use std::{
 use amalgam::{Bytes, store::Event};
 use anyhow::{Context, Result, bail, ensure};
 use data_encoding::BASE64;
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -40,7 +41,7 @@ pub struct JetStream {
     info: RefCell<Option<Rc<Info>>>,
     /// By the ids of held events.
     marks: RefCell<HashMap<String, Mark>>,
-    has_repeated: Cell<bool>,
+    repeats: Cell<u64>,
 }
 
 #[derive(Clone, PartialEq, Deserialize, Serialize)]
@@ -51,7 +52,7 @@ struct Place {
 }
 
 /// Where and when JetStream has taken an event.
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 struct Receipt {
     run: String,
     #[serde(flatten)]
@@ -59,6 +60,9 @@ struct Receipt {
     /// 0 if NATS has only said that it knows the event's id.
     seq: u64,
     unix_s: u64,
+    /// The message's time by the stream's clock, once that was found to be after `unix_s`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    saved_s: Option<u64>,
 }
 
 impl Receipt {
@@ -69,6 +73,20 @@ impl Receipt {
     fn age_s(&self) -> u64 {
         unix_s().saturating_sub(self.unix_s)
     }
+
+    /// A later message under this number is a repeat whose own receipt was never recorded, and its wait for a
+    /// sync begins anew. A stream whose clock is ahead causes that once for each event.
+    fn is_older_than(&self, saved_s: u64) -> bool {
+        saved_s > self.saved_s.unwrap_or(self.unix_s + 1)
+    }
+}
+
+/// What a stream has under a receipt's number.
+#[derive(PartialEq)]
+enum Found {
+    Nothing,
+    Another,
+    Event { saved_s: u64 },
 }
 
 /// The stream's newest message, from a moment before an earlier message was seen there. A stream that still
@@ -100,8 +118,8 @@ impl JetStream {
             subject.split('.').all(is_plain),
             "{subject:?} is no NATS subject; name one with --subject"
         );
-        let (admitted, info, marks, has_repeated) = Default::default();
-        Ok(Self { nats, subject, sync_time, admitted, info, marks, has_repeated })
+        let (admitted, info, marks, repeats) = Default::default();
+        Ok(Self { nats, subject, sync_time, admitted, info, marks, repeats })
     }
 
     /// Returns the receipt with which the store is to hold the event, if it is to.
@@ -118,10 +136,17 @@ impl JetStream {
         // If a request fails, the next delivery must show that the stream can be asked at all.
         let admitted = self.admitted.take();
         let mark = self.marks.borrow_mut().remove(&event.id);
-        let receipt = event.receipt.clone().filter(|_| !self.is_due(event));
+        let mut receipt = event.receipt.clone().filter(|_| !self.is_due(event));
         let info = self.recent_info(&old.place).await?;
         let is_own = info.own_run.as_ref() == Some(&old.run);
-        let is_there = is_own || self.has(&old, event).await? == Some(true);
+        let found = if is_own { None } else { Some(self.find(&old, event).await?) };
+        let is_there = matches!(found, None | Some(Found::Event { .. }));
+        if let Some(Found::Event { saved_s }) = found
+            && old.is_older_than(saved_s)
+        {
+            let renewed = Receipt { unix_s: unix_s(), saved_s: Some(saved_s), ..old.clone() };
+            receipt = self.hold_with(&renewed)?;
+        }
         // A repeat is the better proof while it works, since it does not rely on the order of a disk's writes.
         let mark =
             mark.filter(|_| info.window.is_some_and(|it| old.age_s() + 1 >= it.as_secs() * 2 / 3));
@@ -140,11 +165,11 @@ impl JetStream {
         if is_duplicate
             && is_same
             && new.place == old.place
-            && self.has(&old, event).await?.is_none()
+            && self.find(&old, event).await? == Found::Nothing
         {
             return Ok(None);
         }
-        self.has_repeated.set(true);
+        self.repeats.update(|it| it + 1);
         self.hold_with(&new)
     }
 
@@ -153,13 +178,14 @@ impl JetStream {
     }
 
     /// How often all held events must be reviewed, so that the stream still knows those that it has dropped.
+    /// The fourth review comes just before the window ends.
     pub fn review_interval(&self) -> Option<Duration> {
         let info = self.info.borrow().clone()?;
-        info.window.filter(|_| info.own_run.is_none()).map(|window| window / 3)
+        info.window.filter(|_| info.own_run.is_none()).map(|window| window.mul_f64(0.23))
     }
 
-    pub fn has_repeated(&self) -> bool {
-        self.has_repeated.get()
+    pub fn repeats(&self) -> u64 {
+        self.repeats.get()
     }
 
     fn hold_with(&self, receipt: &Receipt) -> Result<Option<Bytes>> {
@@ -177,7 +203,7 @@ impl JetStream {
         else {
             bail!("{}: {reply}", failure());
         };
-        let receipt = Receipt { run, place, seq, unix_s: unix_s() };
+        let receipt = Receipt { run, place, seq, unix_s: unix_s(), saved_s: None };
         if !self.sync_time.is_zero() && self.admitted.borrow().as_ref() != Some(&receipt.place) {
             self.admit(&receipt, event).await?;
             self.admitted.replace(Some(receipt.place.clone()));
@@ -193,7 +219,7 @@ impl JetStream {
              Connect the relay to one of that stream's servers, or give their JetStream a domain"
         );
         let Some(newest) = &info.newest else { bail!(Unfit(lost_sight)) };
-        let has_another = self.has(receipt, event).await? == Some(false) && receipt.seq > 0;
+        let has_another = self.find(receipt, event).await? == Found::Another && receipt.seq > 0;
         // A stream of the same name has answered, or this one has just lost its tail.
         ensure!(newest.seq >= receipt.seq && !has_another, lost_sight);
         ensure!(
@@ -206,12 +232,15 @@ impl JetStream {
         Ok(())
     }
 
-    /// Whether the message with the receipt's number is this event. None if there is no such message.
-    async fn has(&self, receipt: &Receipt, event: &Event) -> Result<Option<bool>> {
+    async fn find(&self, receipt: &Receipt, event: &Event) -> Result<Found> {
         let message = self.message(&receipt.place, receipt.seq.max(1)).await?;
         let headers = BASE64.decode(message["hdrs"].as_str().unwrap_or("").as_bytes())?;
         let has_id = String::from_utf8_lossy(&headers).contains(&format!(" {}\r\n", event.id));
-        Ok(message.is_object().then_some(has_id))
+        if !has_id {
+            return Ok(if message.is_object() { Found::Another } else { Found::Nothing });
+        }
+        let saved = Timestamp::deserialize(&message["time"])?;
+        Ok(Found::Event { saved_s: saved.as_second().try_into()? })
     }
 
     async fn still_has(&self, mark: Option<Mark>, place: &Place) -> Result<bool> {

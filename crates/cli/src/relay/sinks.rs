@@ -54,8 +54,11 @@ impl Sink {
         }
     }
 
-    /// Whether a review has sent an event again for lack of proof.
-    pub fn has_repeated(&self) -> bool {
-        matches!(self, Self::Nats(stream) if stream.has_repeated())
+    /// How often a review has sent an event again for lack of proof.
+    pub fn repeats(&self) -> u64 {
+        match self {
+            Self::Command { .. } => 0,
+            Self::Nats(stream) => stream.repeats(),
+        }
     }
 }

@@ -7,12 +7,22 @@ use std::{
     path::{Path, PathBuf},
     process::Stdio,
     sync::atomic::{AtomicU16, Ordering},
+    time::Duration,
 };
 
 use amalgam::store::{Event, Topic};
 use async_nats::{HeaderMap, Message, Request};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 use serde_json::{Value, json};
-use tokio::process::{Child, Command};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    process::{Child, Command},
+    time::sleep,
+};
 
 use crate::{
     events::{drain, relay, start},
@@ -57,8 +67,8 @@ impl Server {
     }
 
     async fn request(&self, subject: &str, headers: HeaderMap, body: String) -> Option<Message> {
-        let options = async_nats::ConnectOptions::new()
-            .request_timeout(Some(std::time::Duration::from_secs(2)));
+        let options =
+            async_nats::ConnectOptions::new().request_timeout(Some(Duration::from_secs(2)));
         let client = options.connect(&self.url).await.ok()?;
         // A consumer's message keeps its subject, so only an inbox of its own gets it.
         let request = Request::new().inbox(client.new_inbox()).headers(headers);
@@ -274,7 +284,7 @@ async fn a_drain_that_comes_too_late_for_a_proof_stays_until_its_repeat_has_one(
     let args = ["--nats", &leaf.url, "--nats-sync-s", "10"];
     drain(&fleet, &args).await.unwrap();
     hub.work(1).await;
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    sleep(Duration::from_secs(5)).await;
     tokio::join!(drain(&fleet, &args), hub.work(1)).0.unwrap();
     assert!(held(&fleet).await.is_empty());
 }
@@ -338,7 +348,7 @@ async fn a_store_that_has_no_room_for_receipts_is_emptied() {
     let fleet = start().await;
     let (leaf, hub) = leaf_and_hub(&fleet, "hub", work_queue()).await;
     set_limits(&fleet, "log_mib = 2").await;
-    let host = fleet.hosts[0].with_patience(std::time::Duration::from_secs(2));
+    let host = fleet.hosts[0].with_patience(Duration::from_secs(2));
     let request = &format!("orders{}", format!(" {}", "x".repeat(2000)).repeat(4));
     let mut events = 0;
     loop {
@@ -355,4 +365,81 @@ async fn a_store_that_has_no_room_for_receipts_is_emptied() {
     drain(&fleet, &args).await.unwrap();
     relay_all(&fleet, &args).await;
     assert_eq!(hub.state("messages").await, events);
+}
+
+/// As if the relay had died between a repeat and the record of its receipt.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_repeat_with_the_number_of_the_lost_message_is_held_for_its_own_sync() {
+    let fleet = start().await;
+    let mut own = Server::start(&fleet, "own", "", "").await;
+    own.make_stream(json!({})).await;
+    fleet.call(1, "news", "orders a").await;
+    drain(&fleet, &["--nats", &own.url]).await.unwrap();
+    alter_receipt(&fleet, "run", json!("before the first power loss")).await;
+    alter_receipt(&fleet, "unix_s", json!(1)).await;
+    drain(&fleet, &["--nats", &own.url]).await.unwrap();
+    own.lose_power().await;
+    own.await_messages(0).await;
+    drain(&fleet, &["--nats", &own.url]).await.unwrap();
+    assert_eq!(own.state("messages").await, 1);
+}
+
+/// Returns a URL by which each request to the server takes 20 ms.
+async fn slow_link(server: &Server) -> String {
+    let (address, target) = (new_address(), server.url.replace("nats://", ""));
+    let listener = TcpListener::bind(&address).await.unwrap();
+    tokio::spawn(async move {
+        let (mut near, _) = listener.accept().await?;
+        let mut far = TcpStream::connect(target).await?;
+        near.set_nodelay(true).and(far.set_nodelay(true))?;
+        let ((mut requests, mut back), (mut replies, mut forth)) = (near.split(), far.split());
+        let delayed = async {
+            let mut buffer = [0; 4096];
+            while let size @ 1.. = requests.read(&mut buffer).await? {
+                sleep(Duration::from_millis(20)).await;
+                forth.write_all(&buffer[..size]).await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(delayed, tokio::io::copy(&mut replies, &mut back))
+    });
+    format!("nats://{address}")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn more_events_than_can_be_repeated_within_the_window_for_duplicates_are_deleted() {
+    let fleet = start().await;
+    let (leaf, hub) = leaf_and_hub(&fleet, "hub", json!({})).await;
+    fleet.call(1, "news", &format!("orders{}", " a".repeat(100))).await;
+    drain(&fleet, &["--nats", &leaf.url]).await.unwrap();
+    // This one drops each message at once, since it has no consumer.
+    hub.request("$JS.API.STREAM.DELETE.S", HeaderMap::new(), String::new()).await;
+    hub.make_stream(json!({"retention": "interest", "duplicate_window": 3 * SECOND_NS})).await;
+    await_link(&leaf).await;
+    relay_all(&fleet, &["--nats", &slow_link(&leaf).await, "--nats-sync-s", "3600"]).await;
+}
+
+// Known issue: journal/bugs/relay-repeats-for-a-periodic-consumer.md
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it comes again and again")]
+async fn an_event_is_deleted_although_a_busy_stream_is_always_emptied_after_its_window() {
+    let fleet = start().await;
+    let stream = json!({"retention": "workqueue", "duplicate_window": SECOND_NS});
+    let (leaf, hub) = leaf_and_hub(&fleet, "hub", stream).await;
+    fleet.call(1, "news", "orders a").await;
+    let running = relay(&fleet, &["--nats", &leaf.url, "--nats-sync-s", "3600"]).spawn().unwrap();
+    let running_id = Pid::from_raw(running.id().unwrap() as i32);
+    hub.await_messages(1).await;
+    eventually(async || held(&fleet).await.len() == 1).await;
+    for _ in 0..3 {
+        sleep(Duration::from_secs(2)).await;
+        // So that the relay sees no moment between these two.
+        kill(running_id, Signal::SIGSTOP).unwrap();
+        hub.request("orders", HeaderMap::new(), "stranger".into()).await;
+        hub.ask("STREAM.PURGE.S", json!({})).await;
+        kill(running_id, Signal::SIGCONT).unwrap();
+        eventually(async || hub.state("messages").await == 1 || held(&fleet).await.is_empty())
+            .await;
+    }
+    assert!(held(&fleet).await.is_empty(), "it comes again and again");
 }
