@@ -39,4 +39,15 @@ would repeat them again. So a drain that has repeated something stays until it h
 - That every server names a stream's leader. A lone server of 2.9 does not, so the first draft never used the proof by its own server. No test failed, since the repeat proved the same. One now has a window of 0.1 s.
 - That a duplicate has its first number. A cluster answers 0 for a message that it dropped for lack of interest. An independent check read in NATS's tracker that later releases also do while they replicate. So 0 counts only in an interest stream, after a real number.
 
+## Under faults
+An independent check sent about 6,300 events to each of four streams in a cluster of three, with a window of 8 s and a sync of 10 s. Every 3 s came a change of leader, or a kill of a server or of the relay.
+None was lost, and the store ended empty. A restarted server has forgotten the ids of what it had dropped, so those come again:
+
+| stream | deliveries for each event | most for one |
+| --- | --- | --- |
+| limits, three replicas | 1 | 1 |
+| work queue, one replica | 1.07 | 2 |
+| interest, three replicas | 1.25 | 4 |
+| work queue, three replicas | 1.70 | 5 |
+
 Only NATS 2.9.10 was run.

@@ -17,6 +17,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
+|  | [Through a Java pool, a row in a MariaDB table without XA outlives its abort if the pool could not see that table](java-engine-check-misses-some-tables.md) | open |
+|  | [A Java pool may serve an unfinished load into another MariaDB server](java-load-into-another-server-may-pass.md) | open |
 |  | [A Java program is refused, until an operator accepts it, after a migration has made one of its PostgreSQL tables anew outside its pools](java-outside-migration-is-taken-for-a-restore.md) | open |
 |  | [A Java cycle lasts until a deadline if it passes a MariaDB pool with another default database, an outside reader, or a PostgreSQL row's second sharer](java-pool-misses-rare-waits.md) | open |
 |  | [On PostgreSQL, Java transactions at the default level run one at a time, so a long one holds up the others](java-postgres-transactions-take-turns.md) | open |
@@ -49,6 +51,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | open |
 |  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | open |
+|  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
 |  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
@@ -382,6 +385,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java transaction can see half of a commit through a full-text search in a MariaDB view or routine whose text its pool has not read](java-hidden-fulltext-search-sees-a-mix.md) | fixed |
 |  | [A Java transaction can see half of a commit through a full-text search that its user cannot see, if the same statement spells another that does not run](java-hidden-search-takes-anothers-place.md) | fixed |
 |  | [`setTransactionIsolation` in a Java transaction on MariaDB succeeds and does nothing](java-isolation-setter-does-nothing.md) | fixed |
+|  | [A Java pool serves half of a dump in a new MariaDB, whose ids are those of the former one](java-load-into-a-new-server-passes.md) | fixed |
 |  | [A Java transaction that sets a role in PostgreSQL stays prepared after its commit](java-local-role-leaves-a-commit-prepared.md) | fixed |
 |  | [A Java transaction that turns `synchronous_commit` off votes before its standby has the branch](java-local-synchronous-commit-skips-the-standby.md) | fixed |
 |  | [A Java pool goes on with a database that has lost commits](java-lost-commit-goes-unnoticed.md) | fixed |
@@ -805,7 +809,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The relay gives NATS only 10 s](relay-ignores-its-timeout.md) | fixed |
 |  | [The relay cannot delete the events that have filled a store](relay-is-stuck-on-a-full-store.md) | fixed |
 |  | [The relay exits if NATS is down when it starts](relay-quits-if-nats-starts-later.md) | fixed |
+|  | [A relay that holds more events than it can repeat within the window for duplicates repeats them for ever](relay-repeats-a-long-list-for-ever.md) | fixed |
 |  | [A relay whose NATS user may not ask about its stream stalls after 150 s](relay-stalls-without-stream-rights.md) | fixed |
+|  | [The relay deletes an event whose repeat NATS has not synced, if that has the number of the lost message](relay-takes-a-repeat-for-its-synced-original.md) | fixed |
 |  | [A log that had grown long kept its released files for many seconds](released-files-go-one-at-a-time.md) | fixed |
 |  | [`reload` stopped at the first host that was down](reload-stops-at-a-dead-host.md) | fixed |
 |  | [A removal let the outcome of prepared work be forgotten](removal-forgets-a-commit-that-is-still-prepared.md) | fixed |
