@@ -221,9 +221,11 @@ impl Inspector {
         question.about.truncate(ABOUT_MAX);
         let mut report = self.report(cx, &question);
         cx.replicas.inspect(&question, &mut report);
-        txns.inspect(cx, &question, &mut report);
+        txns.inspect(cx.now, &cx.servers, &question, &mut report);
         waits.inspect(cx.now, &question, &mut report);
         for branch in &mut report.branches {
+            let birth = branch.txn.birth;
+            branch.birth_group = [&[birth], cx.replicas.guardians(birth)].concat();
             branch.owner = self.process(txns.last_owner(branch.txn));
         }
         if question.slow() {

@@ -97,11 +97,10 @@ pub(super) fn flush(cx: &mut Context) {
     }
 }
 
-pub(super) fn offer_relay(cx: &mut Context, asker: HostId, host: HostId, neighbour: HostId) {
+pub(super) fn offer_to_relay(asker: HostId, host: HostId) -> Watermarks {
     let offer =
         RollCallStep { asker, host, marks: Vec::new(), epoch: None, kind: Comparing::Offer.into() };
-    send_now(cx, asker, vec![offer.clone()]);
-    send_now(cx, neighbour, vec![offer]);
+    Watermarks { roll_call: vec![offer], ..Watermarks::default() }
 }
 
 fn question(cx: &Context, host: HostId) -> RollCallStep {

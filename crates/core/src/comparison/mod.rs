@@ -93,9 +93,9 @@ impl Comparison {
         self.roll_call.uncompared()
     }
 
-    /// Has one host ask another through this one, and through its neighbour in the transaction.
-    pub fn mediate(cx: &mut Context, asker: HostId, host: HostId, neighbour: HostId) {
-        exchange::offer_relay(cx, asker, host, neighbour);
+    /// The message that has one host ask another by way of the sender.
+    pub fn offer_to_relay(asker: HostId, host: HostId) -> Message {
+        exchange::offer_to_relay(asker, host).into()
     }
 
     /// The machine's marker shows that this disk was not restored.

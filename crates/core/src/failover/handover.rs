@@ -39,7 +39,7 @@ impl Handover {
         if self.is_optional && !self.has_aborted {
             let (name, host) = (&cx.servers[server].name, cx.config.host);
             let abort = Abort::lost(host, format!("{name:?} is moving away from host {host}"));
-            users.iter().for_each(|&txn| txns.fail(cx, txn, abort.clone()));
+            users.iter().for_each(|&txn| txns.fail(&mut cx.for_txns(), txn, abort.clone()));
             (self.due, self.has_aborted) = (cx.now + cx.config.patience, true);
         }
         // The others end with the process.

@@ -100,7 +100,7 @@ impl Gap {
                 self.open = None;
                 return cx.out.push(Output::Stop(Fatal::Overruled));
             }
-            txns.handle_fenced(cx, term, &groups, &parts);
+            txns.handle_fenced(&mut cx.for_txns(), term, &groups, &parts);
             restore::log(cx, missing);
             restore::log_unnamed(cx, txns, parts);
             cx.out.count("gaps_closed_by_fence");

@@ -20,19 +20,13 @@ mod relay;
 mod restore;
 
 use amalgam_wire::{
-    HostId, TxnId,
-    peer::{Ballot, Fenced, Message, Settled},
+    HostId,
+    peer::{Ballot, Fenced, Message},
 };
 
 pub(crate) use self::{collection::Collection, relay::Relay};
 use self::{custodian::Custodian, gap::Gap};
 use crate::{Time, context::Context, txn::Manager};
-
-/// A host votes from memory only while no more than this waits for its own log. That bounds what others hold for it.
-const UNLOGGED_BYTES_MAX: usize = 4 << 20;
-
-/// With more exceptions than this, what is [`settled`] does not ride a ballot. The birth host asks for it.
-pub(crate) const EXCEPTIONS_MAX: usize = 64;
 
 /// One host's part in its own fences, and in those of others.
 #[derive(Default)]
@@ -69,7 +63,7 @@ impl Fencing {
                 batch.answers.into_iter().for_each(|it| self.handle_message(cx, from, it.into()));
             }
             Message::AskSettled(_) => {
-                settled(cx, from).into_iter().for_each(|it| cx.send(from, it))
+                cx.for_txns().log.settled(from).into_iter().for_each(|it| cx.send(from, it))
             }
             Message::Settled(settled) => custodian.handle_settled(cx, from, &settled),
             _ => {}
@@ -101,27 +95,4 @@ impl Fencing {
             .flatten()
             .min()
     }
-}
-
-/// Whether this host would get a vote back from that birth host, after a gap.
-pub(crate) fn would_collect(cx: &Context, birth: HostId) -> bool {
-    let is_known =
-        cx.replicas.own_ledger().news().term(birth) > 0 || planted!("vote-to-a-stranger");
-    is_known && cx.replicas.backlog_bytes() <= UNLOGGED_BYTES_MAX
-}
-
-/// Which of this host's parts that birth host need no longer hold. A gap leaves that unknown for
-/// the terms that it covers.
-pub(crate) fn settled(cx: &Context, birth: HostId) -> Option<Settled> {
-    let ledger = cx.replicas.own_ledger();
-    let born_there =
-        ledger.open().range(TxnId::none_at(birth)..).take_while(|(txn, _)| txn.birth == birth);
-    let in_doubt = born_there.filter(|(_, open)| open.prepared && !planted!("release-in-doubt"));
-    let settled = Settled {
-        birth,
-        position: ledger.ballots().last(),
-        except: in_doubt.map(|(&txn, _)| txn).collect(),
-        after_term: ledger.gap_term().filter(|_| !planted!("release-in-a-gap")),
-    };
-    (birth != cx.config.host).then_some(settled)
 }

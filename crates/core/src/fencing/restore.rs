@@ -7,8 +7,10 @@ use amalgam_wire::{
     record::{Data, Ended, Part, Prepared},
 };
 
-use super::UNLOGGED_BYTES_MAX;
-use crate::{context::Context, txn::Manager};
+use crate::{
+    context::{Context, UNLOGGED_BYTES_MAX},
+    txn::Manager,
+};
 
 /// No record is smaller than eight bytes, so only the last resort, which may lose any part of a log,
 /// leaves a longer hole.
@@ -55,7 +57,7 @@ pub(super) fn log_unnamed(cx: &mut Context, txns: &mut Manager, parts: Vec<Part>
     let missing = records.filter(|it| is_upgraded && next_lsn(cx, &it.server) <= it.lsn);
     let missing: BTreeMap<_, _> = missing.map(|it| ((it.server.clone(), it.lsn), it)).collect();
     let missing = Vec::from_iter(missing.into_values());
-    txns.expect_restored(cx, |server| missing.iter().any(|it| it.server == server));
+    txns.expect_restored(&mut cx.for_txns(), |server| missing.iter().any(|it| it.server == server));
     for records in missing.chunk_by(|one, next| one.server == next.server) {
         let server = &records[0].server;
         let mut next = next_lsn(cx, server);

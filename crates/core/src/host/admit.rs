@@ -29,7 +29,9 @@ impl Host {
         };
         let Some(admitted) = admission.poll(cx.now, is_away) else { return false };
         let request = &admitted.request;
-        if let Some(txn) = txns.begin(cx, request.session, &request.begin, request.since) {
+        if let Some(txn) =
+            txns.begin(&mut cx.for_txns(), request.session, &request.begin, request.since)
+        {
             admission.handle_begun(cx.now, txn, &admitted);
             cx.marks.set(txn, admitted.marks);
         }

@@ -154,7 +154,7 @@ impl Host {
 
     /// Aborts a call's transaction instead of making the call.
     pub fn push_back(&mut self, session: SessionId, call: &Call, abort: Abort) {
-        self.txns.push_back(&mut self.cx, session, call, abort);
+        self.txns.push_back(&mut self.cx.for_txns(), session, call, abort);
     }
 
     /// Whether the session owns the transaction, or is a server that it has called.
@@ -166,7 +166,7 @@ impl Host {
     /// Aborts a transaction that holds too much of what the driver rations.
     pub fn displace(&mut self, txn: TxnId, abort: Abort) {
         self.cx.out.count("pushed_back");
-        self.txns.fail(&mut self.cx, txn, abort);
+        self.txns.fail(&mut self.cx.for_txns(), txn, abort);
     }
 
     /// Begins to move a guardian of a group that this host leads, to the best host if none is named.
@@ -266,7 +266,7 @@ impl Host {
             for (server, is_imported) in transfers.flush(cx, fencing, failover.wanted(cx)) {
                 failover.handle_transferred(cx, &server, is_imported);
             }
-            txns.flush(cx);
+            txns.flush(&mut cx.for_txns());
             streams.flush(cx, txns.table());
             self.routes.flush(cx, txns, failover);
             cx.replicas.set_stopping(txns.intake() == Intake::Nothing);

@@ -14,7 +14,7 @@ impl Host {
 
     pub(super) fn handle_deposed(&mut self) {
         self.withheld_term = None;
-        self.txns.handle_deposed(&mut self.cx);
+        self.txns.handle_deposed(&mut self.cx.for_txns());
     }
 
     pub(super) fn compare(&mut self) {
@@ -28,12 +28,12 @@ impl Host {
         let may_serve = objection.is_none();
         if !may_serve && withheld_term.is_none() && cx.replicas.standing() == Standing::Open {
             // Its transactions may have read what is missing here, and what is not elsewhere.
-            txns.handle_deposed(cx);
+            txns.handle_deposed(&mut cx.for_txns());
         }
         cx.replicas.set_objection(objection);
         // Only the first term is withheld. Later the standing keeps new work out.
         if let Some(term) = withheld_term.take_if(|_| may_serve || txns.table().has_opened()) {
-            txns.handle_opened(cx, term);
+            txns.handle_opened(&mut cx.for_txns(), term);
             fencing.handle_opened(cx, term);
             failover.handle_opened(cx);
         }

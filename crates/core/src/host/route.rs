@@ -58,7 +58,7 @@ impl Host {
                 if let Some(message) =
                     cx.news.admit(now, (from, message), &mut cx.replicas, &mut cx.out)
                 {
-                    self.txns.heed_news(cx);
+                    self.txns.heed_news(&mut cx.for_txns());
                     self.handle_message(from, message);
                 }
             }
@@ -68,7 +68,7 @@ impl Host {
                 cx.comparison.handle_link_lost(peer);
                 cx.news.handle_link_lost(peer);
                 cx.replicas.handle_link_lost(now, peer, &mut cx.out);
-                self.txns.handle_link_lost(cx, peer);
+                self.txns.handle_link_lost(&mut cx.for_txns(), peer);
                 self.stopping.handle_link_lost(peer);
                 self.failover.handle_link_lost(now, peer);
                 self.routes.handle_link_lost(peer);
@@ -121,7 +121,11 @@ impl Host {
             cx.servers.note_scan(session);
         }
         if let Some(txn) = self.routes.overtaken_by(txns, session, &request) {
-            txns.fail(cx, txn, Abort::new(Reason::Vetoed, "a caller did not wait for its call"));
+            txns.fail(
+                &mut cx.for_txns(),
+                txn,
+                Abort::new(Reason::Vetoed, "a caller did not wait for its call"),
+            );
         }
         match request {
             Request::Hello(hello) if hello.version != VERSION => {
@@ -153,14 +157,14 @@ impl Host {
                 {
                     cx.marks.add(txn, Marks::WAITED);
                 }
-                txns.handle_request(cx, session, request)?;
+                txns.handle_request(&mut cx.for_txns(), session, request)?;
             }
             Request::HandOver(HandOver { txn, .. }) => {
                 if txns.is_owner(session, txn) {
                     // Whoever takes it over cannot try it again.
                     cx.marks.set(txn, Marks::empty());
                 }
-                txns.handle_request(cx, session, request)?;
+                txns.handle_request(&mut cx.for_txns(), session, request)?;
             }
             Request::Call(call) => {
                 if let Some(call) = self.routes.resolve(cx, txns, session, call) {
@@ -180,7 +184,7 @@ impl Host {
                         Objection { txn, abort: Abort::new(Reason::Vetoed, detail) },
                     );
                 }
-                txns.handle_request(cx, session, AskOutcome { tag, txn }.into())?;
+                txns.handle_request(&mut cx.for_txns(), session, AskOutcome { tag, txn }.into())?;
             }
             Request::Commit(_)
             | Request::Confirm(_)
@@ -192,7 +196,7 @@ impl Host {
             | Request::Recall(_)
             | Request::Redeem(_)
             | Request::Ballot(_)
-            | Request::Quit(_) => txns.handle_request(cx, session, request)?,
+            | Request::Quit(_) => txns.handle_request(&mut cx.for_txns(), session, request)?,
 
             Request::Attach(attach) if self.backups.is_restoring(cx, &attach.name) => {
                 let why = "its restore from a backup is unfinished; run `amalgam restore` again";
@@ -231,7 +235,7 @@ impl Host {
                 for txn in detector.handle_request(cx.now, session, request, &view) {
                     cx.out.count("waits_turned_away");
                     let detail = "its server or that host has more waits than it may report";
-                    txns.fail(cx, txn, Abort::new(Reason::Overload, detail));
+                    txns.fail(&mut cx.for_txns(), txn, Abort::new(Reason::Overload, detail));
                 }
             }
             Request::Inspect(inspect) => self.inspector.ask(cx, session, inspect),
@@ -248,7 +252,7 @@ impl Host {
         match message {
             Message::Call(Call { txn, marks, .. }) => {
                 cx.marks.set(txn, marks.into());
-                txns.handle_message(cx, from, message);
+                txns.handle_message(&mut cx.for_txns(), from, message);
                 if txns.table().age(txn).is_none() {
                     cx.marks.remove(txn);
                 }
@@ -268,11 +272,11 @@ impl Host {
                     }
                 }
                 fencing.hear_settled(cx, &returned.ballots);
-                txns.handle_message(cx, from, message);
+                txns.handle_message(&mut cx.for_txns(), from, message);
             }
             Message::Voted(ref voted) => {
                 fencing.hear_settled(cx, &voted.ballots);
-                txns.handle_message(cx, from, message);
+                txns.handle_message(&mut cx.for_txns(), from, message);
             }
             Message::Blocking(blocking) => {
                 if txns.table().age(blocking.txn).is_some() {
@@ -294,7 +298,7 @@ impl Host {
             | Message::Inquire(_)
             | Message::Verdicts(_)
             | Message::MayForget(_)
-            | Message::NoDoubts(_) => txns.handle_message(cx, from, message),
+            | Message::NoDoubts(_) => txns.handle_message(&mut cx.for_txns(), from, message),
 
             Message::AskNews(_) => cx.out.send(from, cx.news.all_for(from)),
             Message::News(all) => cx.news.handle_all(cx.now, from, all, &mut cx.replicas),
@@ -364,7 +368,7 @@ impl Host {
         self.bulk.handle_disconnected(session);
         self.succession.handle_disconnected(session);
         let server = cx.servers.release(session);
-        txns.handle_disconnected(cx, session, server);
+        txns.handle_disconnected(&mut cx.for_txns(), session, server);
         self.offer_names_to_spares(session);
     }
 
@@ -374,13 +378,15 @@ impl Host {
             Event::Opened(term) => self.handle_opened(term),
             Event::Deposed => self.handle_deposed(),
             Event::Forced(ticket) => {
-                txns.handle_forced(cx, ticket);
+                txns.handle_forced(&mut cx.for_txns(), ticket);
                 streams.handle_forced(cx, ticket);
                 self.succession.handle_forced(cx, ticket);
             }
-            Event::Proposed(ticket, proof) => txns.handle_proposed(cx, ticket, proof),
-            Event::Confirmed(ticket) => txns.handle_confirmed(cx, ticket),
-            Event::Advanced(group) => txns.handle_advanced(cx, group),
+            Event::Proposed(ticket, proof) => {
+                txns.handle_proposed(&mut cx.for_txns(), ticket, proof)
+            }
+            Event::Confirmed(ticket) => txns.handle_confirmed(&mut cx.for_txns(), ticket),
+            Event::Advanced(group) => txns.handle_advanced(&mut cx.for_txns(), group),
             // A guardian's map may lack a host that its ward knows.
             Event::Witnessed(to, _) if to >= cx.config.placement.hosts() => {}
             Event::Witnessed(to, it) if to == cx.config.host => cx.loopback.push_back(it.into()),
@@ -415,17 +421,17 @@ impl Host {
     pub(super) fn settle(&mut self) -> bool {
         let mut any = false;
         loop {
-            self.txns.heed_news(&mut self.cx);
+            self.txns.heed_news(&mut self.cx.for_txns());
             if let Some(cycle) = self.detector.poll_victim() {
                 let victim = cycle[0].waiter;
                 let detail = format!("it was in a cycle of {} waits", cycle.len());
                 let mut abort = Abort { cycle, ..Abort::new(Reason::Deadlock, detail) };
                 abort.bound();
-                self.txns.fail(&mut self.cx, victim, abort);
+                self.txns.fail(&mut self.cx.for_txns(), victim, abort);
             } else if let Some(txn) = self.detector.poll_turned_away() {
                 self.cx.out.count("waits_turned_away");
                 let detail = "there are more waits than can be searched for deadlocks in time";
-                self.txns.fail(&mut self.cx, txn, Abort::new(Reason::Overload, detail));
+                self.txns.fail(&mut self.cx.for_txns(), txn, Abort::new(Reason::Overload, detail));
             } else if let Some(event) = self.cx.replicas.poll_event() {
                 self.handle_event(event);
             } else if let Some(message) = self.cx.loopback.pop_front() {

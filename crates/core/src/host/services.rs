@@ -74,13 +74,13 @@ impl Host {
     pub(super) fn make_call(&mut self, session: SessionId, call: Call, abort: Option<Abort>) {
         let Self { cx, txns, .. } = self;
         if let Some(abort) = abort {
-            return txns.push_back(cx, session, &call, abort);
+            return txns.push_back(&mut cx.for_txns(), session, &call, abort);
         }
         let txn = call.txn;
         if call.within.is_some() && txns.table().age(txn).is_some() {
             cx.marks.add(txn, Marks::MAY_HOLD_LOCKS);
         }
-        txns.call(cx, session, call);
+        txns.call(&mut cx.for_txns(), session, call);
         if txns.is_owner(session, txn) {
             cx.marks.add(txn, Marks::MAY_HOLD_LOCKS);
         }

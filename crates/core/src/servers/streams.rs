@@ -314,7 +314,7 @@ impl Streams {
         cursor.bytes = cursor.bytes.saturating_add(data.len() as u64);
         let mut record = Data { server: cursor.server.clone(), lsn, txn, data, ..Data::default() };
         if let Some((txn, server)) = txn.zip(cx.servers.of(session)) {
-            record.void = is_refused || !txns.note_record(cx, server, txn, &record);
+            record.void = is_refused || !txns.note_record(&mut cx.for_txns(), server, txn, &record);
             cx.servers.note_cramped(server, None);
             if is_refused {
                 let (name, host) = (&cursor.server, cx.config.host);
@@ -328,13 +328,13 @@ impl Streams {
                 };
                 let detail = format!("{name:?} on host {host} has no room in the log ({why})");
                 let abort = Abort::new(Reason::Overload, detail);
-                txns.refuse_record(cx, server, txn, abort.clone());
+                txns.refuse_record(&mut cx.for_txns(), server, txn, abort.clone());
                 // The tail cannot pass an undecided record, whose owner may idle for an hour.
                 if let Some(it @ Checkpoint { written_bytes: 0, is_way_cleared: false }) =
                     &mut cursor.checkpoint
                 {
                     it.is_way_cleared = true;
-                    txns.abort_writers(cx, server, &abort);
+                    txns.abort_writers(&mut cx.for_txns(), server, &abort);
                 }
                 if is_over_quota {
                     cursor.ask_for_checkpoint(cx, session, quota);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use amalgam_wire::TxnId;
 
 use super::table::Table;
-use crate::{Time, context::Context};
+use crate::{Time, context::TxnContext};
 
 /// The wait is at most so many times [`crate::Config::force_pace`].
 const PACES_MAX: u32 = 4;
@@ -23,7 +23,7 @@ const QUEUEING_MAX: Duration = Duration::from_millis(2);
 /// Its entries are then as far apart as that delay, up to this.
 const SPACING_MAX: Duration = Duration::from_millis(8);
 
-pub(super) fn is_congested(cx: &Context) -> bool {
+pub(super) fn is_congested(cx: &TxnContext) -> bool {
     cx.strain.queueing > QUEUEING_MAX
 }
 
@@ -41,9 +41,9 @@ impl Batching {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, table: &Table) {
+    pub fn flush(&mut self, cx: &mut TxnContext, table: &Table) {
         let spacing = is_congested(cx).then(|| cx.strain.queueing.min(SPACING_MAX));
-        cx.replicas.space_entries(spacing.unwrap_or_default());
+        cx.log.space_entries(spacing.unwrap_or_default());
         if self.txns.is_empty() {
             return;
         }
@@ -52,7 +52,7 @@ impl Batching {
         let expects_reply =
             |&txn: &TxnId| table.get(txn).is_some_and(|it| it.expects_reply(cx.now, wait));
         if is_due || !self.txns.iter().all(expects_reply) {
-            cx.replicas.send_proofs();
+            cx.log.send_proofs();
             self.txns.clear();
             self.send_at = None;
         }

@@ -1,7 +1,7 @@
 //! The transactions whose branches here have aborted ahead of their roots.
 //!
 //! Such a transaction still runs elsewhere, and may call this host again. A second branch would look to the
-//! [accounts](super::accounts) like a rollback, and the owner would hear of that instead of the true reason.
+//! [accounts](super::calls::accounts) like a rollback, and the owner would hear of that instead of the true reason.
 //! Its Prepare may come too, and is answered with the cause.
 
 use std::{collections::VecDeque, time::Duration};

@@ -12,19 +12,19 @@ use bytes::Bytes;
 use super::{
     Intake, Manager, already_ended,
     branch::{Branch, Target},
-    call::Caller,
+    calls::Caller,
     digest_of, lost_its_part,
     proofs::Basis,
     unknown_cause,
 };
-use crate::context::Context;
+use crate::context::TxnContext;
 
 /// A host joins this many times as many transactions as may be born on it.
 const JOINED_FACTOR: usize = 8;
 
 impl Manager {
     /// Takes any message that is about transactions.
-    pub fn handle_message(&mut self, cx: &mut Context, from: HostId, message: Message) {
+    pub fn handle_message(&mut self, cx: &mut TxnContext, from: HostId, message: Message) {
         match message {
             Message::Call(call) => self.handle_call(cx, from, call),
             Message::Return(_) | Message::Voted(_) => {
@@ -102,7 +102,7 @@ impl Manager {
     /// A call leaves before it is logged. So after a rollback, other hosts may have voted under ids that this host has
     /// yet to give out, and would wait until it does. It cancels such a branch. If one then objects, its id is passed
     /// over, and so has aborted. A process that merely asks about such an id changes nothing.
-    fn disown_unissued(&mut self, cx: &mut Context, from: HostId, inquire: &Inquire) {
+    fn disown_unissued(&mut self, cx: &mut TxnContext, from: HostId, inquire: &Inquire) {
         let host = cx.config.host;
         if planted!("unissued-id-stays-undecided") {
             return;
@@ -121,7 +121,7 @@ impl Manager {
     }
 
     /// Messages to and from `peer` may be lost.
-    pub fn handle_link_lost(&mut self, cx: &mut Context, peer: HostId) {
+    pub fn handle_link_lost(&mut self, cx: &mut TxnContext, peer: HostId) {
         let is_affected =
             |it: &Branch| it.txn().birth == peer || it.awaited().any(|host| host == peer);
         self.step_all(cx, is_affected, |it, cx, shared| it.handle_link_lost(cx, shared, peer));
@@ -130,7 +130,7 @@ impl Manager {
     /// A return or a vote has its proof, or has waited too long for that.
     pub(super) fn handle_answer(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         from: HostId,
         answer: Message,
         proof: Result<(), Abort>,
@@ -152,7 +152,7 @@ impl Manager {
         });
     }
 
-    fn handle_call(&mut self, cx: &mut Context, from: HostId, call: Call) {
+    fn handle_call(&mut self, cx: &mut TxnContext, from: HostId, call: Call) {
         let (txn, caller) = (call.txn, Caller::Peer { host: from, call: call.call });
         // A late call waits for a proof, so others may overtake it. Its branch knows a repeat.
         let last = self.last_calls.entry(from).or_default();
@@ -202,24 +202,24 @@ impl Manager {
     }
 
     /// Logs the refusal if it can, since in another history this host might take the call.
-    fn refuse_call(&mut self, cx: &mut Context, from: HostId, call: &Call, abort: Abort) {
+    fn refuse_call(&mut self, cx: &mut TxnContext, from: HostId, call: &Call, abort: Abort) {
         let refusal = Return { call: call.call, result: abort.into(), ..Return::default() };
         if !self.shared.can_log(cx) {
-            let is_closed = super::not_open(cx).map(|_| true);
+            let is_closed = crate::txn::not_open(cx).map(|_| true);
             return cx.send(from, Return { may_run_on: Some(true), is_closed, ..refusal });
         }
         let basis =
             if planted!("refusal-not-pledged") { Basis::Nothing } else { Basis::cheapest(cx) };
         if basis != Basis::Nothing {
             let checksum = digest_of("refusal", (from, call.call));
-            cx.replicas.write(amalgam_wire::record::Pledge { checksum }.into());
+            cx.log.pledge(checksum);
         }
         self.shared.proofs.send(cx, from, refusal.into(), basis);
         self.batching.note_record(call.txn);
     }
 
     /// Finds the branch that a peer's call belongs to, or makes it.
-    fn join(&mut self, cx: &mut Context, from: HostId, call: &Call) -> Result<(), Abort> {
+    fn join(&mut self, cx: &mut TxnContext, from: HostId, call: &Call) -> Result<(), Abort> {
         let txn = call.txn;
         if self.table.get(txn).is_none()
             && txn.birth != cx.config.host
@@ -239,7 +239,7 @@ impl Manager {
         self.table.get_mut(txn).ok_or_else(already_ended)?.accept_call(cx, from, call)
     }
 
-    fn handle_prepare(&mut self, cx: &mut Context, from: HostId, prepare: Prepare) {
+    fn handle_prepare(&mut self, cx: &mut TxnContext, from: HostId, prepare: Prepare) {
         let txn = prepare.txn;
         let Some(branch) = self.table.get(txn).filter(|it| it.may_prepare(from, &prepare)) else {
             return self.refuse_prepare(cx, from, txn);
@@ -261,7 +261,7 @@ impl Manager {
 
     /// A cancel may overtake a Prepare, and the branch must then invent no cause of its own. If it was not told the
     /// cause, it leaves the word to the host that knows it, which has objected.
-    fn refuse_prepare(&mut self, cx: &mut Context, from: HostId, txn: TxnId) {
+    fn refuse_prepare(&mut self, cx: &mut TxnContext, from: HostId, txn: TxnId) {
         cx.out.count("branches_lost_before_vote");
         let cause = match self.table.get(txn) {
             _ if planted!("late-prepare-invents-a-cause") => None,
@@ -277,7 +277,7 @@ impl Manager {
     /// Gives the next transaction of a chain its branch here, or else fails this one.
     pub(super) fn extend_chain(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         txn: TxnId,
         heir: Heir,
         hosts: Option<&[HostId]>,
@@ -296,7 +296,7 @@ impl Manager {
     /// Nobody can use a chained transaction until the one before it has committed. So a call or a
     /// Prepare for it is news of that commit, and no server meets it before it has passed the locks on.
     /// Fails if this host was rolled back to before it had forced its vote.
-    fn commit_previous(&mut self, cx: &mut Context, txn: TxnId) -> Result<(), Abort> {
+    fn commit_previous(&mut self, cx: &mut TxnContext, txn: TxnId) -> Result<(), Abort> {
         if let Some(previous) = self.table.get(txn).and_then(Branch::previous)
             && !planted!("heir-before-bequest")
         {
@@ -308,7 +308,7 @@ impl Manager {
         Ok(())
     }
 
-    fn handle_verdicts(&mut self, cx: &mut Context, from: HostId, verdicts: Verdicts) {
+    fn handle_verdicts(&mut self, cx: &mut TxnContext, from: HostId, verdicts: Verdicts) {
         for verdict in verdicts.verdicts {
             let (txn, outcome) = (verdict.txn, verdict.outcome());
             if is_replica(cx, from, txn) || from == cx.config.host {
@@ -324,7 +324,7 @@ impl Manager {
     /// A bearer's host shows a token that it says was issued here.
     fn handle_redeem(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         from: HostId,
         Redeem { id, txn, secret }: Redeem,
     ) {
@@ -344,7 +344,7 @@ impl Manager {
     }
 
     /// If the bearer has gone, so has the only use of its token.
-    fn call_bearer(&mut self, cx: &mut Context, txn: TxnId, caller: Caller, id: Stamp) {
+    fn call_bearer(&mut self, cx: &mut TxnContext, txn: TxnId, caller: Caller, id: Stamp) {
         let bearer = self.bearers.take(cx, id, txn);
         self.step(cx, txn, |it, cx, shared| match bearer {
             Some((server, bearer)) => {
@@ -361,6 +361,6 @@ impl Manager {
 }
 
 /// Whether a host keeps the log of the transaction's birth host, as far as this one knows.
-fn is_replica(cx: &Context, host: HostId, txn: TxnId) -> bool {
-    host == txn.birth || cx.replicas.guardians(txn.birth).contains(&host)
+fn is_replica(cx: &TxnContext, host: HostId, txn: TxnId) -> bool {
+    host == txn.birth || cx.log.groups().guardians(txn.birth).contains(&host)
 }

@@ -17,28 +17,18 @@
 //! A branch that misses its outcome makes [`inquiries`], and old outcomes are [forgotten](forget). Other transports
 //! carry calls as [`tokens`]. Nothing here knows of load or contention.
 
-mod accounts;
-mod ballots;
 mod batching;
 mod branch;
-mod call;
+mod calls;
 mod clocks;
-mod forget;
-mod held;
-mod inquiries;
+mod coordinator;
 mod left;
-mod lineage;
 mod messages;
-mod owner;
-mod participants;
+mod participant;
 mod proofs;
-mod questions;
-mod records;
 mod recovery;
 mod requests;
 mod table;
-mod tokens;
-mod untold;
 
 use std::{
     collections::VecDeque,
@@ -51,13 +41,19 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 pub(crate) use self::table::Table;
 use self::{
-    batching::Batching, branch::Branch, clocks::Clocks, forget::Forgetter, held::HeldCalls,
-    inquiries::Inquiries, left::Left, owner::Owner, proofs::Proofs, tokens::Bearers,
-    untold::Untold,
+    batching::Batching,
+    branch::Branch,
+    calls::tokens::Bearers,
+    clocks::Clocks,
+    coordinator::owner::Owner,
+    left::Left,
+    participant::{held::HeldCalls, untold::Untold},
+    proofs::Proofs,
+    recovery::{forget::Forgetter, inquiries::Inquiries},
 };
 use crate::{
     SessionId, Time,
-    context::Context,
+    context::{LogHealth, TxnContext},
     replica::{Standing, Ticket},
 };
 
@@ -68,8 +64,6 @@ const DEAD_RANGES_MAX: usize = 8;
 const WATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// And this often, those that have long stood still.
 const WATCH_INTERVAL_SETTLED: Duration = Duration::from_millis(50);
-/// With this much waiting for the disks, new work would only wait behind it.
-const BACKLOG_BYTES_MAX: usize = 64 << 20;
 
 /// A log that has forced nothing for this long is taken to hang, although its replicas answer.
 const FORCE_TIME_MAX: Duration = Duration::from_secs(3);
@@ -142,12 +136,10 @@ impl Shared {
     }
 
     /// Whether a record would be proved soon, as far as this host knows.
-    fn can_log(&self, cx: &Context) -> bool {
+    fn can_log(&self, cx: &TxnContext) -> bool {
         self.last_stamp.term > 0
             && not_open(cx).is_none()
-            && !cx.replicas.is_short_of_space()
-            && !cx.replicas.is_blocked(cx.now)
-            && cx.replicas.backlog_bytes() <= BACKLOG_BYTES_MAX
+            && cx.log.health() == LogHealth::Fine
             && self.proofs.has_room()
     }
 }
@@ -175,16 +167,16 @@ impl Manager {
     }
 
     /// Aborts a transaction, or asks its root to, unless it is too late.
-    pub fn fail(&mut self, cx: &mut Context, txn: TxnId, abort: Abort) {
+    pub fn fail(&mut self, cx: &mut TxnContext, txn: TxnId, abort: Abort) {
         self.step(cx, txn, |branch, cx, shared| branch.fail(cx, shared, abort));
     }
 
-    pub fn handle_proposed(&mut self, cx: &mut Context, done: Ticket, proof: Proof) {
+    pub fn handle_proposed(&mut self, cx: &mut TxnContext, done: Ticket, proof: Proof) {
         self.shared.proofs.handle_proposed(cx, done, proof);
         self.advance_branches(cx);
     }
 
-    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+    pub fn handle_forced(&mut self, cx: &mut TxnContext, done: Ticket) {
         self.forgetter.handle_forced(cx, done);
         self.shared.proofs.handle_forced(cx, done);
         self.shared.untold.handle_forced(cx, done);
@@ -193,12 +185,12 @@ impl Manager {
         self.handle_advanced(cx, cx.config.host);
     }
 
-    pub fn handle_confirmed(&mut self, cx: &mut Context, done: Ticket) {
+    pub fn handle_confirmed(&mut self, cx: &mut TxnContext, done: Ticket) {
         self.forgetter.handle_confirmed(cx, done);
     }
 
     /// Stops the transactions that new news has doomed. That must come before whatever the news came with.
-    pub fn heed_news(&mut self, cx: &mut Context) {
+    pub fn heed_news(&mut self, cx: &mut TxnContext) {
         if self.heeded_news == cx.news.version() {
             return;
         }
@@ -211,7 +203,7 @@ impl Manager {
     }
 
     /// Fills the holes between this host's dead transactions, with those that have ended anyway.
-    fn compact_news(&self, cx: &mut Context) {
+    fn compact_news(&self, cx: &mut TxnContext) {
         let host = cx.config.host;
         let Some(row) =
             cx.news.table().row(host).filter(|row| row.dead.len() > 2 * DEAD_RANGES_MAX)
@@ -220,11 +212,11 @@ impl Manager {
         };
         let dead = self.table.ended_roots(row.term, row.dead[row.dead.len() - 1]);
         if 2 * dead.len() <= row.dead.len() {
-            cx.news.learn(&NewsRow { dead, ..row }, &mut cx.replicas);
+            cx.learn_news(&NewsRow { dead, ..row });
         }
     }
 
-    fn release_calls(&mut self, cx: &mut Context) {
+    fn release_calls(&mut self, cx: &mut TxnContext) {
         for (invocation, abort) in self.shared.held.release(cx) {
             let txn = invocation.txn;
             match abort {
@@ -244,11 +236,11 @@ impl Manager {
     }
 
     /// The ledger of a group has moved on, and may now know what it has been asked.
-    pub fn handle_advanced(&mut self, cx: &mut Context, group: HostId) {
+    pub fn handle_advanced(&mut self, cx: &mut TxnContext, group: HostId) {
         self.shared.inquiries.answer_for(cx, &self.table, group);
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &mut TxnContext) {
         cx.peers.handle_time(cx.now);
         if self.watch_at <= cx.now {
             self.watch(cx);
@@ -261,7 +253,7 @@ impl Manager {
             self.add_questions(cx);
         }
         self.shared.inquiries.flush(cx);
-        cx.peers.flush(&mut cx.out);
+        cx.peers.flush(cx.out);
         self.forgetter.flush(cx, &self.table);
     }
 
@@ -328,9 +320,9 @@ impl Manager {
     /// Lets a branch take one step, if there is such a branch, and clears up after it.
     fn step<T>(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         txn: TxnId,
-        step: impl FnOnce(&mut Branch, &mut Context, &mut Shared) -> T,
+        step: impl FnOnce(&mut Branch, &mut TxnContext, &mut Shared) -> T,
     ) -> Option<T> {
         let branch = self.table.get_mut(txn)?;
         let result = step(branch, cx, &mut self.shared);
@@ -353,7 +345,7 @@ impl Manager {
     }
 
     /// Its owner has never heard of it, and so will not ask.
-    fn fail_heir(&mut self, cx: &mut Context, heir: TxnId, abort: Abort) {
+    fn fail_heir(&mut self, cx: &mut TxnContext, heir: TxnId, abort: Abort) {
         self.table
             .get_mut(heir)
             .filter(|it| it.is_root())
@@ -366,9 +358,9 @@ impl Manager {
     /// Takes a step in every branch that is wanted.
     fn step_all(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         is_wanted: impl Fn(&Branch) -> bool,
-        step: impl Fn(&mut Branch, &mut Context, &mut Shared),
+        step: impl Fn(&mut Branch, &mut TxnContext, &mut Shared),
     ) {
         for txn in self.table.select(is_wanted) {
             self.step(cx, txn, &step);
@@ -385,7 +377,7 @@ impl Manager {
     }
 
     /// Lets go on whatever has its proof or its force.
-    fn advance_branches(&mut self, cx: &mut Context) {
+    fn advance_branches(&mut self, cx: &mut TxnContext) {
         while let Some((from, message, proof)) = self.shared.proofs.poll_message() {
             self.handle_answer(cx, from, message, proof);
         }
@@ -395,19 +387,19 @@ impl Manager {
     }
 
     /// Whether this host takes a new branch. It is cheapest to refuse before any lock is held.
-    fn admit(&self, cx: &mut Context, needs: Intake, is_crowded: bool) -> Result<(), Abort> {
-        let host = cx.config.host;
+    fn admit(&self, cx: &mut TxnContext, needs: Intake, is_crowded: bool) -> Result<(), Abort> {
+        let (host, health) = (cx.config.host, cx.log.health());
         let abort = if let Some(abort) = not_open(cx) {
             abort
-        } else if !self.table.has_opened() || needs == Intake::All && cx.is_reopening() {
+        } else if !self.table.has_opened() || needs == Intake::All && cx.log.is_reopening() {
             Abort::lost(host, format!("host {host} is about to open"))
         } else if self.intake < needs {
             Abort::lost(host, format!("host {host} is draining"))
-        } else if cx.replicas.is_short_of_space() {
+        } else if health == LogHealth::Full {
             Abort::new(Reason::Overload, format!("the disk of host {host} is full"))
-        } else if cx.replicas.is_blocked(cx.now) {
+        } else if health == LogHealth::Hanging {
             Abort::lost(host, format!("the disk of host {host} hangs"))
-        } else if is_crowded || cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
+        } else if is_crowded || health == LogHealth::Behind {
             Abort::new(Reason::Overload, format!("host {host} has too much unfinished work"))
         } else {
             return Ok(());
@@ -417,14 +409,14 @@ impl Manager {
     }
 
     /// Whether whatever waits for a force of this host's log should give up.
-    fn log_hangs(&mut self, cx: &Context) -> bool {
-        let forced = cx.replicas.settled_batches();
+    fn log_hangs(&mut self, cx: &TxnContext) -> bool {
+        let forced = cx.log.settled_batches();
         self.unforced_since.take_if(|(before, _)| *before < forced);
-        cx.replicas.backlog_bytes() > 0
+        cx.log.has_backlog()
             && cx.now.since(self.unforced_since.get_or_insert((forced, cx.now)).1) >= FORCE_TIME_MAX
     }
 
-    fn watch(&mut self, cx: &mut Context) {
+    fn watch(&mut self, cx: &mut TxnContext) {
         let now = cx.now;
         self.watch_at = now + WATCH_INTERVAL;
         self.shared.inquiries.expire(cx);
@@ -446,9 +438,9 @@ impl Manager {
 }
 
 /// Why this host serves no calls, unless it does or is just about to again.
-fn not_open(cx: &Context) -> Option<Abort> {
-    let (host, standing) = (cx.config.host, cx.replicas.standing());
-    let is_closed = standing != Standing::Open && !cx.is_reopening();
+fn not_open(cx: &TxnContext) -> Option<Abort> {
+    let (host, standing) = (cx.config.host, cx.log.standing());
+    let is_closed = standing != Standing::Open && !cx.log.is_reopening();
     is_closed.then(|| Abort::lost(host, format!("host {host} is not open: {standing}")))
 }
 

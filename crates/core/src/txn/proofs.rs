@@ -16,7 +16,6 @@ use std::{
 use amalgam_wire::{
     Abort, HostId, Reason, Stamp, TxnId,
     peer::{Message, Proof, Prove, Witnessed},
-    record::Pledge,
     replica::Point,
 };
 use rustc_hash::FxHashMap;
@@ -24,7 +23,7 @@ use rustc_hash::FxHashMap;
 use super::batching::is_congested;
 use crate::{
     Recipient, Time,
-    context::{Awaiting, Context},
+    context::{Awaiting, TxnContext},
     hedge::Hedge,
     replica::Ticket,
 };
@@ -55,10 +54,10 @@ pub(super) enum Basis {
 
 impl Basis {
     /// The cheapest that this host can have now, for an entry that need not outlive a loss of power.
-    pub fn cheapest(cx: &mut Context) -> Self {
-        if !cx.replicas.has_guardians() {
+    pub fn cheapest(cx: &mut TxnContext) -> Self {
+        if !cx.log.has_guardians() {
             Self::Nothing
-        } else if cx.replicas.can_prove(cx.now) {
+        } else if cx.log.can_prove() {
             Self::Memory
         } else {
             Self::Disks
@@ -117,17 +116,15 @@ struct Wait {
 /// The sender's side.
 impl Proofs {
     /// Sends a return or a vote, whose record has just been written.
-    pub fn send(&mut self, cx: &mut Context, to: HostId, message: Message, basis: Basis) {
+    pub fn send(&mut self, cx: &mut TxnContext, to: HostId, message: Message, basis: Basis) {
         let (queue, ticket) = match basis {
             Basis::Memory if planted!("return-unproved") => return cx.send(to, message),
             Basis::Memory if is_congested(cx) => {
-                self.wanted = cx.replicas.prove(cx.config.host);
+                self.wanted = cx.log.prove(cx.config.host);
                 (&mut self.proving, self.wanted)
             }
-            Basis::Memory => (&mut self.proposing, cx.replicas.prove(to)),
-            Basis::Disks if !planted!("vote-before-force") => {
-                (&mut self.forcing, cx.replicas.force())
-            }
+            Basis::Memory => (&mut self.proposing, cx.log.prove(to)),
+            Basis::Disks if !planted!("vote-before-force") => (&mut self.forcing, cx.log.force()),
             _ => return cx.send(to, message),
         };
         self.has_asked |= basis == Basis::Memory;
@@ -136,16 +133,16 @@ impl Proofs {
     }
 
     /// Logs a digest. [`Self::is_proved`] holds of the ticket once no other history can have anything else there.
-    pub fn pledge(&mut self, cx: &mut Context, digest: u32) -> Ticket {
+    pub fn pledge(&mut self, cx: &mut TxnContext, digest: u32) -> Ticket {
         let basis = Basis::cheapest(cx);
         if basis == Basis::Nothing {
             return self.proved;
         }
-        cx.replicas.write(Pledge { checksum: digest }.into());
+        cx.log.pledge(digest);
         if basis == Basis::Disks {
-            return cx.replicas.force();
+            return cx.log.force();
         }
-        (self.wanted, self.has_asked) = (cx.replicas.prove(cx.config.host), true);
+        (self.wanted, self.has_asked) = (cx.log.prove(cx.config.host), true);
         self.wanted
     }
 
@@ -166,13 +163,13 @@ impl Proofs {
     }
 
     /// The same, once all records so far are forced.
-    pub fn force(&mut self, cx: &mut Context, txn: TxnId) -> Ticket {
-        let ticket = cx.replicas.force();
+    pub fn force(&mut self, cx: &mut TxnContext, txn: TxnId) -> Ticket {
+        let ticket = cx.log.force();
         self.for_force.push(ticket, txn);
         ticket
     }
 
-    pub fn handle_proposed(&mut self, cx: &mut Context, done: Ticket, proof: Proof) {
+    pub fn handle_proposed(&mut self, cx: &mut TxnContext, done: Ticket, proof: Proof) {
         while self.named.pop_front_if(|(_, at)| cx.now.since(*at) >= PATIENCE).is_some() {}
         self.named.push_back((proof.entry, cx.now));
         while let Some((to, mut message)) = self.proposing.pop_done(done) {
@@ -196,7 +193,7 @@ impl Proofs {
         }
     }
 
-    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+    pub fn handle_forced(&mut self, cx: &mut TxnContext, done: Ticket) {
         while let Some((to, message)) =
             self.proposing.pop_done(done).or_else(|| self.forcing.pop_done(done))
         {
@@ -205,7 +202,7 @@ impl Proofs {
         }
         while let Some((asker, entry)) = self.askers.pop_done(done) {
             // The entry may have been dropped since, and proposed again in another term.
-            if cx.replicas.own_ledger().term() == entry.position.term {
+            if cx.log.term() == entry.position.term {
                 cx.out.send(asker, Witnessed { host: cx.config.host, entry });
             }
         }
@@ -214,14 +211,14 @@ impl Proofs {
     }
 
     /// The receiver of a message has not heard this host's guardians in time.
-    pub fn handle_prove(&mut self, cx: &mut Context, from: HostId, Prove { entry }: Prove) {
+    pub fn handle_prove(&mut self, cx: &mut TxnContext, from: HostId, Prove { entry }: Prove) {
         let is_own = self.named.binary_search_by_key(&entry, |&(named, _)| named).is_ok()
             || self.queued.binary_search(&entry).is_ok();
         if entry.position.term < cx.news.table().term(cx.config.host) {
             cx.out.send(from, cx.news.all_for(from));
         } else if (is_own || planted!("any-entry-is-proved")) && self.askers.len() < TALLIES_MAX {
             cx.out.count("proofs_forced");
-            self.askers.push(cx.replicas.hedge(cx.now, &mut cx.out), (from, entry));
+            self.askers.push(cx.log.hedge(cx.out), (from, entry));
         }
     }
 
@@ -239,10 +236,8 @@ impl Proofs {
     }
 
     /// The next transaction that may be able to go on.
-    pub fn poll_branch(&mut self, cx: &Context) -> Option<TxnId> {
-        self.for_force
-            .pop_done(cx.replicas.forced())
-            .or_else(|| self.for_proof.pop_done(self.proved))
+    pub fn poll_branch(&mut self, cx: &TxnContext) -> Option<TxnId> {
+        self.for_force.pop_done(cx.log.forced()).or_else(|| self.for_proof.pop_done(self.proved))
     }
 
     /// The round trip to the guardians, if one has been timed since the last call. It includes no disk.
@@ -255,7 +250,7 @@ impl Proofs {
         self.timed.map(|(_, since)| since)
     }
 
-    fn note_proved(&mut self, cx: &mut Context, ticket: Ticket) {
+    fn note_proved(&mut self, cx: &mut TxnContext, ticket: Ticket) {
         while let Some((to, message)) = self.proving.pop_done(ticket) {
             cx.out.count("returns_proved_first");
             self.bytes -= message.encoded_len();
@@ -272,7 +267,7 @@ impl Proofs {
 /// The receiver's side.
 impl Proofs {
     /// Takes a return or a vote. It comes out of [`Self::poll_message`].
-    pub fn receive(&mut self, cx: &mut Context, from: HostId, mut message: Message) {
+    pub fn receive(&mut self, cx: &mut TxnContext, from: HostId, mut message: Message) {
         match proof_of(&mut message).and_then(Option::take) {
             None => self.ready.push_back((from, message, Ok(()))),
             Some(_) if !self.has_room() => {
@@ -290,7 +285,7 @@ impl Proofs {
         }
     }
 
-    pub fn handle_witnessed(&mut self, cx: &mut Context, from: HostId, it: Witnessed) {
+    pub fn handle_witnessed(&mut self, cx: &mut TxnContext, from: HostId, it: Witnessed) {
         while let Some(&(at, old)) = self.tallied_at.front()
             && (cx.now.since(at) >= TALLY_LIFE || self.tallies.len() >= TALLIES_MAX)
         {
@@ -303,7 +298,7 @@ impl Proofs {
             Vec::new()
         });
         if !tally.contains(&from)
-            && (from == it.host || cx.replicas.guardians(it.host).contains(&from))
+            && (from == it.host || cx.log.groups().guardians(it.host).contains(&from))
         {
             tally.push(from);
             self.conclude(cx, entry);
@@ -316,13 +311,13 @@ impl Proofs {
     }
 
     /// Asks for the proofs that are late.
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &mut TxnContext) {
         let own = cx.config.host;
         for (&(host, entry), wait) in self.waits.iter_mut().filter(|(_, it)| it.ask_at <= cx.now) {
             wait.ask_at = cx.now + ASK_INTERVAL.max(cx.peers.lull());
             cx.out.count("proofs_late");
             if host == own {
-                cx.replicas.hedge(cx.now, &mut cx.out);
+                cx.log.hedge(cx.out);
             } else {
                 cx.out.send(host, Prove { entry });
             }
@@ -349,7 +344,12 @@ impl Proofs {
         is_sent && self.for_proof.is_empty() && self.for_force.is_empty() && self.waits.is_empty()
     }
 
-    fn wait(&mut self, cx: &Context, host: HostId, Proof { entry, guardians }: Proof) -> &mut Wait {
+    fn wait(
+        &mut self,
+        cx: &TxnContext,
+        host: HostId,
+        Proof { entry, guardians }: Proof,
+    ) -> &mut Wait {
         let ask_at = cx.now + self.hedge.delay().min(HEDGE_DELAY_MAX);
         let new = || Wait {
             messages: Vec::new(),
@@ -361,7 +361,7 @@ impl Proofs {
         self.waits.entry((host, entry)).or_insert_with(new)
     }
 
-    fn conclude(&mut self, cx: &mut Context, entry @ (host, _): Entry) {
+    fn conclude(&mut self, cx: &mut TxnContext, entry @ (host, _): Entry) {
         let Some((wait, tally)) = self.waits.get(&entry).zip(self.tallies.get(&entry)) else {
             return;
         };
@@ -396,9 +396,9 @@ fn proof_of(message: &mut Message) -> Option<&mut Option<Proof>> {
 }
 
 /// The link may have filled up while a return waited.
-fn send_if_room(cx: &mut Context, to: HostId, message: Message) {
+fn send_if_room(cx: &mut TxnContext, to: HostId, message: Message) {
     if let Message::Return(returned) = &message
-        && let caller = (super::call::Caller::Peer { host: to, call: returned.call })
+        && let caller = (super::calls::Caller::Peer { host: to, call: returned.call })
         && let Err(abort) = caller.reserve(cx, &returned.result)
     {
         return caller.abort(cx, abort);

@@ -15,13 +15,15 @@ use amalgam_wire::{
 use super::{
     Intake, Manager,
     branch::{Branch, RECEIPTS_SINCE},
-    call::{Callee, Caller, Presented},
-    owner::{Owner, refuse},
-    tokens::{dated, is_same, new_token},
+    calls::{
+        Callee, Caller, Presented,
+        tokens::{dated, is_same, new_token},
+    },
+    coordinator::owner::{Owner, refuse},
 };
 use crate::{
     SessionId, Time,
-    context::{Context, Violation},
+    context::{TxnContext, Violation},
     servers::ServerId,
 };
 
@@ -29,7 +31,7 @@ impl Manager {
     /// Starts a transaction at once, or refuses it. Its owner asked at `since`.
     pub fn begin(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         session: SessionId,
         begin: &Begin,
         since: Time,
@@ -67,7 +69,7 @@ impl Manager {
     /// Takes any other request that is about a transaction.
     pub fn handle_request(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         session: SessionId,
         request: Request,
     ) -> Result<(), Violation> {
@@ -133,7 +135,13 @@ impl Manager {
     }
 
     /// The driver has no room for a local call, which aborts its transaction.
-    pub fn push_back(&mut self, cx: &mut Context, session: SessionId, call: &Call, abort: Abort) {
+    pub fn push_back(
+        &mut self,
+        cx: &mut TxnContext,
+        session: SessionId,
+        call: &Call,
+        abort: Abort,
+    ) {
         if let Some(caller) = self.admit_caller(cx, call.txn, session, call.tag, call.within) {
             cx.out.count("pushed_back");
             self.step(cx, call.txn, |it, cx, shared| it.fail_call(cx, shared, caller, abort));
@@ -143,7 +151,7 @@ impl Manager {
     /// A server writes a record for a transaction. False if the record cannot count.
     pub fn note_record(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         server: ServerId,
         txn: TxnId,
         record: &Data,
@@ -153,7 +161,13 @@ impl Manager {
     }
 
     /// The log has no room for a record that a server writes for a transaction.
-    pub fn refuse_record(&mut self, cx: &mut Context, server: ServerId, txn: TxnId, abort: Abort) {
+    pub fn refuse_record(
+        &mut self,
+        cx: &mut TxnContext,
+        server: ServerId,
+        txn: TxnId,
+        abort: Abort,
+    ) {
         if self.table.get(txn).is_some_and(|it| it.has_participant(server)) {
             cx.out.count("pushed_back");
             self.fail(cx, txn, abort);
@@ -161,7 +175,7 @@ impl Manager {
     }
 
     /// Aborts the transactions that a server has written for, and that have not asked to commit.
-    pub fn abort_writers(&mut self, cx: &mut Context, server: ServerId, abort: &Abort) {
+    pub fn abort_writers(&mut self, cx: &mut TxnContext, server: ServerId, abort: &Abort) {
         let is_writer = |it: &Branch| it.is_at_work_with_records_of(server);
         self.step_all(cx, is_writer, |it, cx, shared| it.fail(cx, shared, abort.clone()));
     }
@@ -169,7 +183,7 @@ impl Manager {
     /// A process has gone. If it was a server, so have its locks.
     pub fn handle_disconnected(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         session: SessionId,
         server: Option<ServerId>,
     ) {
@@ -190,7 +204,7 @@ impl Manager {
         self.id_hiders.remove(&session);
     }
 
-    pub fn call(&mut self, cx: &mut Context, session: SessionId, call: Call) {
+    pub fn call(&mut self, cx: &mut TxnContext, session: SessionId, call: Call) {
         let Call { tag, txn, host, service, payload, within, tasks } = call;
         let Some(host) = host else {
             let why = format!("no service is named {service:?}; see `amalgam service list`");
@@ -208,7 +222,13 @@ impl Manager {
     }
 
     /// Gives a call its receipt, if it is the owner's.
-    fn draw_receipt(&mut self, cx: &Context, txn: TxnId, session: SessionId, within: Option<u64>) {
+    fn draw_receipt(
+        &mut self,
+        cx: &TxnContext,
+        txn: TxnId,
+        session: SessionId,
+        within: Option<u64>,
+    ) {
         if within.is_none()
             && self.is_owner(session, txn)
             && self.table.peek_id(txn.birth).term == txn.term
@@ -221,7 +241,7 @@ impl Manager {
 
     fn confirm(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         session: SessionId,
         Confirm { tag, txn, within }: Confirm,
     ) {
@@ -232,7 +252,7 @@ impl Manager {
     }
 
     /// Commits, and leaves the locks to a new transaction of the same age.
-    fn checkpoint(&mut self, cx: &mut Context, session: SessionId, checkpoint: Checkpoint) {
+    fn checkpoint(&mut self, cx: &mut TxnContext, session: SessionId, checkpoint: Checkpoint) {
         let Checkpoint { tag, txn, timeout_ms } = checkpoint;
         if self.check_at_rest(cx, session, tag, txn) {
             let heir = Heir { txn: self.table.next_id(cx.config.host), timeout_ms };
@@ -249,7 +269,7 @@ impl Manager {
 
     fn hand_over(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         session: SessionId,
         hand_over: HandOver,
     ) -> Result<(), Violation> {
@@ -264,7 +284,7 @@ impl Manager {
 
     fn take_over(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         session: SessionId,
         TakeOver { tag, token }: TakeOver,
     ) {
@@ -284,7 +304,7 @@ impl Manager {
 
     fn issue(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         session: SessionId,
         issue: Issue,
     ) -> Result<(), Violation> {
@@ -303,7 +323,7 @@ impl Manager {
         Ok(())
     }
 
-    fn redeem(&mut self, cx: &mut Context, session: SessionId, Redeem { tag, token }: Redeem) {
+    fn redeem(&mut self, cx: &mut TxnContext, session: SessionId, Redeem { tag, token }: Redeem) {
         let token = Token::parse(&token).filter(|token| token.issuer < cx.config.placement.hosts());
         let Some(token) = token else { return cx.refuse(session, tag, "that is not a token") };
         let server = cx.servers.of(session).unwrap_or_else(|| cx.servers.admit_guest(session));
@@ -319,7 +339,7 @@ impl Manager {
     /// The caller, if the session may call. Otherwise answers it.
     fn admit_caller(
         &self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         txn: TxnId,
         session: SessionId,
         tag: u64,
@@ -340,7 +360,7 @@ impl Manager {
     /// Whether the session owns the transaction, and no call is outstanding. Otherwise answers the request.
     fn check_at_rest(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         session: SessionId,
         tag: u64,
         txn: TxnId,

@@ -10,7 +10,12 @@ use amalgam_wire::{
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::branch::Branch;
-use crate::{Time, context::Context, replica::Standing, servers::ServerId};
+use crate::{
+    Time,
+    context::TxnContext,
+    replica::Standing,
+    servers::{ServerId, Servers},
+};
 
 /// Two histories of a term with ten million transactions each share an id once in 50,000 times.
 const FIRST_SEQUENCES: u64 = 1_000_000_000_000;
@@ -121,11 +126,11 @@ impl Table {
     }
 
     /// What this host can say of a transaction by itself.
-    pub(super) fn outcome(&self, cx: &Context, txn: TxnId) -> Option<Outcome> {
-        if cx.replicas.is_dissolved(txn.birth) {
+    pub(super) fn outcome(&self, cx: &TxnContext, txn: TxnId) -> Option<Outcome> {
+        if cx.log.groups().is_dissolved(txn.birth) {
             return Some(Outcome::Forgotten);
         }
-        let logged = cx.replicas.ledger(txn.birth)?.outcome(txn);
+        let logged = cx.log.groups().ledger(txn.birth)?.outcome(txn);
         if logged != Outcome::Undecided {
             return Some(logged);
         }
@@ -136,7 +141,7 @@ impl Table {
         match self.get(txn) {
             None if is_issued => Some(Outcome::Aborted),
             Some(root) if root.is_in_doubt() => None,
-            _ => (cx.replicas.standing() == Standing::Open).then_some(Outcome::Undecided),
+            _ => (cx.log.standing() == Standing::Open).then_some(Outcome::Undecided),
         }
     }
 
@@ -225,17 +230,17 @@ impl Table {
         self.get(txn)?.last_owner()
     }
 
-    pub fn inspect(&self, cx: &Context, question: &Question, report: &mut Report) {
+    pub fn inspect(&self, now: Time, servers: &Servers, question: &Question, report: &mut Report) {
         let summary = &mut report.summary;
         summary.transactions = self.len() as u64;
         for branch in self.iter().filter(|branch| branch.is_in_doubt()) {
             summary.in_doubt += 1;
-            let doubt_ms = cx.now.millis_since(branch.moved_at());
+            let doubt_ms = now.millis_since(branch.moved_at());
             summary.longest_doubt_ms = summary.longest_doubt_ms.max(doubt_ms);
         }
-        for server in cx.servers.closed() {
+        for server in servers.closed() {
             let txn = self.iter().filter(|it| it.keeps_closed(server)).map(Branch::txn).min();
-            let server = cx.servers[server].name.clone();
+            let server = servers[server].name.clone();
             summary.closed_servers.push(ClosedServer { server, txn });
         }
         let mut shown = Vec::new();
@@ -250,6 +255,6 @@ impl Table {
             .map(Branch::txn)
             .collect();
         shown.extend(question.about.iter().filter_map(|&txn| self.get(txn)));
-        report.branches = shown.into_iter().map(|branch| branch.describe(cx)).collect();
+        report.branches = shown.into_iter().map(|branch| branch.describe(now, servers)).collect();
     }
 }

@@ -11,22 +11,25 @@ use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
     Abort, HostId, Outcome, Reason, TxnId, Wait,
-    peer::{self, Cancel, Objection, Return},
-    record::Pledge,
+    peer::{
+        Cancel, Objection, Return, {self},
+    },
 };
 
 use super::{Branch, Role, State, Unproved};
 use crate::{
     SessionId, Time,
-    context::Context,
+    context::TxnContext,
     replica::Ticket,
     servers::ServerId,
     txn::{
         Event, Shared,
-        call::{Call, Callee, Caller},
+        calls::{Call, Callee, Caller},
+        coordinator::owner::{
+            Owner, {self},
+        },
         digest_of, lost_its_part, not_open,
-        owner::{self, Owner},
-        participants::Ending,
+        participant::servers::Ending,
         unknown_cause,
     },
 };
@@ -103,7 +106,7 @@ impl Stop {
 
 impl Branch {
     /// Something on this host keeps the transaction from committing, unless it is too late for that.
-    pub fn fail(&mut self, cx: &mut Context, shared: &mut Shared, abort: Abort) {
+    pub fn fail(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: Abort) {
         self.stop(cx, shared, abort, None, true);
         self.advance_abort(cx, shared);
     }
@@ -111,7 +114,7 @@ impl Branch {
     /// The same, for the sake of a call that is not, or no longer, outstanding.
     pub fn fail_call(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         caller: Caller,
         abort: Abort,
@@ -123,7 +126,7 @@ impl Branch {
     /// The same, for a call whose callee cannot say that no handler runs for it.
     pub(super) fn abandon_call(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         call: Call,
         abort: Abort,
@@ -139,7 +142,7 @@ impl Branch {
     }
 
     /// A caller has stopped.
-    pub fn handle_cancel(&mut self, cx: &mut Context, shared: &mut Shared, abort: Abort) {
+    pub fn handle_cancel(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: Abort) {
         let was_running = self.may_stop();
         self.stop(cx, shared, abort, None, false);
         if let State::Stopped(stop) = &mut self.state {
@@ -173,13 +176,18 @@ impl Branch {
         stop.cause_needs_returns() && (has_time || now.since(stop.since) < CAUSE_TIME_MIN)
     }
 
-    pub fn handle_objection(&mut self, cx: &mut Context, shared: &mut Shared, abort: Abort) {
+    pub fn handle_objection(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: Abort) {
         self.note_cause(&abort);
         self.fail(cx, shared, abort);
     }
 
     /// The news says that the transaction may have lost a lock. `caller` has just made a call.
-    pub fn handle_doom(&mut self, cx: &mut Context, shared: &mut Shared, caller: Option<Caller>) {
+    pub fn handle_doom(
+        &mut self,
+        cx: &mut TxnContext,
+        shared: &mut Shared,
+        caller: Option<Caller>,
+    ) {
         let was_running = self.may_stop();
         let abort = match self.closed_term(cx.news.table()) {
             Some(host) => lost_its_part(host),
@@ -218,7 +226,7 @@ impl Branch {
     /// `caller` has a call that is not outstanding, and is owed its answer too.
     fn stop(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         abort: Abort,
         caller: Option<Caller>,
@@ -244,7 +252,7 @@ impl Branch {
             if self.is_root() {
                 self.orphan_heir(&abort);
                 stop.force = self.has_called().then(|| {
-                    cx.replicas.write(Pledge { checksum: digest_of("abort", self.txn) }.into());
+                    cx.log.pledge(digest_of("abort", self.txn));
                     shared.proofs.force(cx, self.txn)
                 });
             }
@@ -269,7 +277,7 @@ impl Branch {
     /// Stops all that runs for the transaction here, and cancels its calls to other hosts. Those stay outstanding.
     fn interrupt(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         abort: &Abort,
         callers: &mut Vec<(u64, Caller)>,
@@ -312,7 +320,7 @@ impl Branch {
     }
 
     /// Up the tree, and straight to the root, since either way may be cut.
-    pub(super) fn send_objection(&self, cx: &mut Context, abort: &Abort) {
+    pub(super) fn send_objection(&self, cx: &mut TxnContext, abort: &Abort) {
         let superior = self.superior().filter(|&it| it != self.txn.birth);
         for host in superior.into_iter().chain([self.txn.birth]) {
             cx.send(host, Objection { txn: self.txn, abort: abort.clone() });
@@ -320,7 +328,7 @@ impl Branch {
     }
 
     /// Takes a stopped branch as far as the returns and the force so far allow.
-    pub(super) fn advance_abort(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub(super) fn advance_abort(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         let State::Stopped(stop) = &self.state else { return };
         let (abort, waited) = (stop.abort.clone(), cx.now.since(stop.since));
         let round_trip = cx.peers.answer_time().max(cx.peers.lull());
@@ -356,13 +364,13 @@ impl Branch {
         }
     }
 
-    fn expects_returns(&self, cx: &mut Context) -> bool {
+    fn expects_returns(&self, cx: &mut TxnContext) -> bool {
         cx.now.since(self.moved_at) < CAUSE_PATIENCE
             || not_open(cx).is_none() && !self.calls.hosts().any(|host| self.gives_up(cx, host))
     }
 
     /// A call can have led only to calls that were made after it, so no two returns wait for each other.
-    fn return_cancelled_calls(&mut self, cx: &mut Context, shared: &mut Shared, abort: &Abort) {
+    fn return_cancelled_calls(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: &Abort) {
         let State::Stopped(stop) = &mut self.state else { return };
         // A confirmation that was passed on is owed under the number of that very call.
         let later = self.calls.last().map_or(0, |it| it + 1)..;
@@ -387,14 +395,19 @@ impl Branch {
         if needs_proof && !planted!("veto-in-a-cancel") { unknown_cause() } else { abort.clone() }
     }
 
-    fn advance_abort_at_root(&mut self, cx: &mut Context, shared: &mut Shared, mut abort: Abort) {
+    fn advance_abort_at_root(
+        &mut self,
+        cx: &mut TxnContext,
+        shared: &mut Shared,
+        mut abort: Abort,
+    ) {
         let (is_accounted_for, has_returns) = (self.is_accounted_for(cx), self.calls.is_empty());
         let deposed =
             self.closed_term(cx.news.table()).filter(|_| !planted!("veto-of-a-closed-term"));
         let State::Stopped(stop) = &mut self.state else { return };
         stop.was_accounted_for |= is_accounted_for;
         let is_forced =
-            stop.force.is_none_or(|it| it <= cx.replicas.forced() || planted!("abort-unforced"));
+            stop.force.is_none_or(|it| it <= cx.log.forced() || planted!("abort-unforced"));
         let is_unsound_veto = abort.reason() == Reason::Vetoed && !stop.was_accounted_for;
         let knows_cause = has_returns || !stop.is_cause_unknown && !is_unsound_veto;
         let is_overdue = cx.now.since(stop.since) >= UNFORCED_TIME_MAX || not_open(cx).is_some();
@@ -430,7 +443,7 @@ impl Branch {
     /// Tells the owner, or keeps the abort until it asks.
     pub(super) fn announce(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         abort: &Abort,
         is_forced: bool,
@@ -460,7 +473,7 @@ impl Branch {
     }
 
     /// The birth host has forced the abort.
-    pub fn handle_abort(&mut self, cx: &mut Context, shared: &mut Shared, abort: Abort) {
+    pub fn handle_abort(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: Abort) {
         if !self.is_root() && !self.is_committed() {
             self.abort(cx, shared, abort, Word::Forced);
         }
@@ -469,7 +482,7 @@ impl Branch {
     /// Frees its locks, and ends it.
     pub(super) fn abort(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         abort: Abort,
         word: Word,
@@ -490,7 +503,7 @@ impl Branch {
     }
 
     /// Tells this host's servers of the abort, unless they have been told.
-    fn free_locks(&mut self, cx: &mut Context, shared: &mut Shared, abort: &Abort, word: Word) {
+    fn free_locks(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: &Abort, word: Word) {
         let txn = self.txn;
         self.log_end(cx, false);
         if word == Word::None {
@@ -508,7 +521,7 @@ impl Branch {
     }
 
     /// Fails whatever still waits for an answer from this branch, as it ends.
-    pub(super) fn drop_calls(&mut self, cx: &mut Context, shared: &mut Shared, abort: &Abort) {
+    pub(super) fn drop_calls(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: &Abort) {
         let mut callers = Vec::new();
         let was_late = std::mem::replace(&mut self.is_late, true);
         match &mut self.state {
@@ -527,19 +540,19 @@ impl Branch {
 
     /// Its locks are about to go although it may still run somewhere. Once it is late, it takes no more.
     /// News of a closed term is not enough, since other branches may not rest on that term.
-    pub(super) fn declare_dead(&self, cx: &mut Context) {
+    pub(super) fn declare_dead(&self, cx: &mut TxnContext) {
         let is_known = cx.news.table().is_dead(self.txn)
             || planted!("doomed-is-dead") && self.is_doomed(cx.news.table());
         if (!self.is_late || self.is_recovered()) && !is_known {
             cx.out.count("declared_dead");
-            cx.news.declare_dead(self.txn, &mut cx.replicas);
+            cx.declare_dead(self.txn);
         }
     }
 
     /// A local server aborts for a reason of its own. A vote that it was asked for cannot be taken back.
     pub fn handle_quit(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         server: ServerId,
         abort: Abort,
@@ -567,7 +580,7 @@ impl Branch {
     /// A server's process has gone, and its locks with it.
     pub fn handle_server_lost(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         (session, server): (SessionId, ServerId),
     ) {
@@ -591,7 +604,7 @@ impl Branch {
 
     fn lose_locks(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         server: ServerId,
         abort: Abort,
@@ -606,7 +619,7 @@ impl Branch {
 }
 
 /// The log limits the rate of each statement apart, so a storm of overload hides no deadlock.
-fn note_abort(cx: &mut Context, txn: TxnId, abort: &Abort) {
+fn note_abort(cx: &mut TxnContext, txn: TxnId, abort: &Abort) {
     cx.out.count(match abort.reason() {
         Reason::Failure => "aborts_failure",
         Reason::Deadlock => "aborts_deadlock",

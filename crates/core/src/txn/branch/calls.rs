@@ -12,7 +12,9 @@ use std::time::Duration;
 use amalgam_wire::{
     Abort, Answer, HostId, Marks, Reason, Stamp, Style,
     local::Invoke,
-    peer::{self, Audit, CallChain, CallKind, HostTerm},
+    peer::{
+        Audit, CallChain, CallKind, HostTerm, {self},
+    },
     record::Data,
 };
 use bytes::Bytes;
@@ -20,16 +22,15 @@ use bytes::Bytes;
 use super::{Branch, State, Unproved};
 use crate::{
     Recipient, SessionId, Time,
-    context::Context,
+    context::TxnContext,
     replica::Ticket,
     servers::{Duty, ServerId},
     txn::{
         Shared, already_ended,
-        call::{Call, Callee, Caller, Payload},
-        digest_of,
-        held::Invocation,
-        lost_its_part,
-        owner::refuse,
+        calls::{Call, Callee, Caller, Payload},
+        coordinator::owner::refuse,
+        digest_of, lost_its_part,
+        participant::held::Invocation,
         unreachable,
     },
 };
@@ -57,7 +58,7 @@ impl Branch {
     /// Another host calls.
     pub fn accept_call(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         from: HostId,
         call: &peer::Call,
     ) -> Result<(), Abort> {
@@ -86,7 +87,7 @@ impl Branch {
     /// Calls a service by its name, on this host or another.
     pub fn call(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         caller: Caller,
         (host, service): (HostId, String),
@@ -102,7 +103,7 @@ impl Branch {
             {
                 self.invoke(cx, shared, caller, server, payload, None);
             }
-            None if cx.replicas.own_ledger().stream(&service).is_none() => {
+            None if cx.log.ledger().stream(&service).is_none() => {
                 let why = format!("host {host} has no service named {service:?}");
                 self.answer_for_host(cx, shared, caller, Answer::Rejected(why).into());
             }
@@ -115,7 +116,7 @@ impl Branch {
 
     pub fn call_peer(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         caller: Caller,
         host: HostId,
@@ -183,7 +184,7 @@ impl Branch {
     /// Calls a server of this host.
     pub fn invoke(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         caller: Caller,
         server: ServerId,
@@ -211,7 +212,7 @@ impl Branch {
         self.undelivered.push_back((ticket, invocation));
     }
 
-    pub(super) fn deliver_proved(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub(super) fn deliver_proved(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         while let Some((_, invocation)) =
             self.undelivered.pop_front_if(|(ticket, _)| shared.proofs.is_proved(*ticket))
         {
@@ -219,7 +220,12 @@ impl Branch {
         }
     }
 
-    fn hold_or_deliver(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
+    fn hold_or_deliver(
+        &mut self,
+        cx: &mut TxnContext,
+        shared: &mut Shared,
+        invocation: Invocation,
+    ) {
         if let Some(invocation) = shared.held.pass(cx, invocation) {
             self.deliver(cx, shared, invocation);
         }
@@ -233,7 +239,7 @@ impl Branch {
     /// If the call is from a history that its caller has forgotten, an earlier vote may still commit. A store then
     /// starts again from its records, but a volatile one cannot. So before such a server is called again, each host
     /// on the call's way from the root proves that it waits for it, and so can no longer forget it unnoticed.
-    pub fn deliver(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
+    pub fn deliver(&mut self, cx: &mut TxnContext, shared: &mut Shared, invocation: Invocation) {
         let is_covered = |vote| self.participants.is_volatile_in(invocation.server, vote);
         if self.is_late
             || self.has_stopped()
@@ -250,14 +256,14 @@ impl Branch {
         self.call_peer(cx, shared, caller, host, Target::Confirmation(origin, None));
     }
 
-    pub(super) fn handle_retracted(&mut self, cx: &mut Context, shared: &mut Shared, call: u64) {
+    pub(super) fn handle_retracted(&mut self, cx: &mut TxnContext, shared: &mut Shared, call: u64) {
         if let Some(at) = self.retracting.iter().position(|it| it.call == call) {
             let invocation = self.retracting.remove(at);
             self.deliver_now(cx, shared, invocation);
         }
     }
 
-    fn check_server(&self, cx: &Context, id: ServerId) -> Result<(), Abort> {
+    fn check_server(&self, cx: &TxnContext, id: ServerId) -> Result<(), Abort> {
         let (server, host) = (&cx.servers[id], cx.config.host);
         if server.duty == Duty::Standby
             || server.duty == Duty::Draining && !self.has_participant(id)
@@ -271,7 +277,7 @@ impl Branch {
     }
 
     /// The transaction may have failed while the call was held.
-    fn deliver_now(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
+    fn deliver_now(&mut self, cx: &mut TxnContext, shared: &mut Shared, invocation: Invocation) {
         if !self.calls.is_for(invocation.call, invocation.server) {
             return invocation.give_up(cx);
         }
@@ -306,13 +312,13 @@ impl Branch {
             parent: (self.calls.lineages.ancestors(cx.config.host, call))
                 .find(|&it| self.calls.is_for(it, server)),
         };
-        cx.servers.invoke(server, user, invoke, &mut cx.out);
+        cx.servers.invoke(server, user, invoke, cx.out);
     }
 
     /// A server writes a record for the transaction. False if the record cannot count.
     pub fn note_record(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         server: ServerId,
         record: &Data,
@@ -321,7 +327,7 @@ impl Branch {
         let is_bound = (self.is_bound || self.is_deciding()) && !planted!("record-after-vote");
         match self.participants.note_record(server, record.lsn, is_bound) {
             Some(false) => {
-                self.records.push(&cx.config, record, !self.is_root());
+                self.records.push(cx.config, record, !self.is_root());
                 return true;
             }
             Some(true) => {
@@ -335,7 +341,7 @@ impl Branch {
     /// Notes a call as outstanding, and gives it a stamp. None if the call has failed instead.
     pub fn track(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         caller: Caller,
         callee: Callee,
@@ -369,7 +375,7 @@ impl Branch {
     /// Ends a call, if it is outstanding and is the one that was meant.
     pub(super) fn untrack(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         sequence: u64,
         is_it: impl Fn(&Call) -> bool,
@@ -382,9 +388,9 @@ impl Branch {
 }
 
 /// Whether the news says that a standby, or this machine's successor, may have overwritten the server's data.
-fn is_outdated(cx: &Context, id: ServerId) -> bool {
+fn is_outdated(cx: &TxnContext, id: ServerId) -> bool {
     let server = &cx.servers[id];
     (server.duty != Duty::Plain || server.style == Style::TwoPhase)
-        && cx.replicas.own_ledger().term() < cx.news.table().term(cx.config.host)
+        && cx.log.term() < cx.news.table().term(cx.config.host)
         && !planted!("former-host-ignores-news")
 }

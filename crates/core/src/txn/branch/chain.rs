@@ -4,11 +4,10 @@
 use std::time::Duration;
 
 use amalgam_wire::{Abort, HostId, TxnId, peer::Heir};
-
 use roaring::RoaringTreemap;
 
 use super::{Branch, DEADLINE_SLACK, Role, Subordinate};
-use crate::{Time, context::Context, replica::Ticket};
+use crate::{Time, context::TxnContext, replica::Ticket};
 
 #[derive(Default)]
 pub(super) struct Chain {
@@ -35,7 +34,7 @@ impl Branch {
     /// have locks to leave: any other subordinate has joined by a late call.
     pub fn bequeath(
         &mut self,
-        cx: &Context,
+        cx: &TxnContext,
         next: Heir,
         hosts: Option<&[HostId]>,
     ) -> Result<Self, Abort> {
@@ -99,8 +98,8 @@ impl Branch {
 
     /// A call or a Prepare has come for its heir, which nobody can use until this one has committed. The others'
     /// ballots are not known, so its subordinates hear the outcome in the same way, or ask.
-    pub fn commit_for_heir(&mut self, cx: &mut Context) {
-        if self.chain.vote_force.is_some_and(|force| force <= cx.replicas.forced())
+    pub fn commit_for_heir(&mut self, cx: &mut TxnContext) {
+        if self.chain.vote_force.is_some_and(|force| force <= cx.log.forced())
             && !self.is_committed()
         {
             cx.out.count("commits_learned_from_heirs");

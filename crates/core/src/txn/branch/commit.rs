@@ -14,15 +14,15 @@ use amalgam_wire::{
     Abort, HostId, Outcome, Reason, Vote,
     local::Begun,
     peer::{Commit, Finish, Heard},
-    record::{Decided, Part, Pledge},
+    record::{Decided, Part},
 };
 
 use super::{Branch, Role, State, abort::Word, returns::forgotten_call};
 use crate::{
     Time,
-    context::Context,
+    context::TxnContext,
     replica::Ticket,
-    txn::{Shared, already_ended, digest_of, participants::Ending},
+    txn::{Shared, already_ended, digest_of, participant::servers::Ending},
 };
 
 /// Delayed servers only clean up, so they do not wait for ever on a host that is down.
@@ -42,20 +42,20 @@ pub(super) enum Decision {
 
 impl Branch {
     /// Goes as far as the answers, proofs and forces so far allow.
-    pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub fn advance(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         self.deliver_proved(cx, shared);
         self.release_proved(cx, shared);
         match self.state {
             State::Preparing => self.conclude_round(cx, shared),
             State::Stopped(_) => self.advance_abort(cx, shared),
-            State::Deciding(Decision::Logged(force)) if force <= cx.replicas.forced() => {
-                let is_in_time = cx.replicas.own_ledger().outcome(self.txn) == Outcome::Committed;
+            State::Deciding(Decision::Logged(force)) if force <= cx.log.forced() => {
+                let is_in_time = cx.log.outcome(self.txn) == Outcome::Committed;
                 self.conclude(cx, shared, is_in_time);
             }
             State::Deciding(Decision::Forced(force) | Decision::Proved(force))
-                if force <= cx.replicas.forced() =>
+                if force <= cx.log.forced() =>
             {
-                self.conclude(cx, shared, cx.replicas.own_ledger().term() == self.txn.term)
+                self.conclude(cx, shared, cx.log.term() == self.txn.term)
             }
             State::Deciding(Decision::Proved(proof)) if shared.proofs.is_proved(proof) => {
                 self.commit_at_root(cx)
@@ -65,7 +65,7 @@ impl Branch {
     }
 
     /// The root has every vote.
-    pub(super) fn decide(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub(super) fn decide(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         let txn = self.txn;
         if !self.is_accounted_for(cx) {
             let abort = forgotten_call(cx);
@@ -83,12 +83,12 @@ impl Branch {
         let digest = digest_of("end", (txn, cx.now.0));
         if takes_effect || planted!("reader-is-logged") {
             let receipt = self.receipt.filter(|_| !planted!("receipt-unlogged"));
-            cx.replicas.write(Decided { txn, parts: self.ballots.take_parts(txn), receipt }.into());
+            cx.log.append(Decided { txn, parts: self.ballots.take_parts(txn), receipt });
         }
         let decision = if takes_effect {
             Decision::Logged(shared.proofs.force(cx, txn))
-        } else if self.has_called() && !cx.news.is_forced(&cx.replicas) {
-            cx.replicas.write(Pledge { checksum: digest }.into());
+        } else if self.has_called() && !cx.is_news_forced() {
+            cx.log.pledge(digest);
             Decision::Forced(shared.proofs.force(cx, txn))
         } else {
             let ticket = shared.proofs.pledge(cx, digest);
@@ -98,7 +98,7 @@ impl Branch {
         self.enter(cx.now, State::Deciding(decision));
         let is_done = match decision {
             Decision::Logged(_) | Decision::Forced(_) => planted!("ack-before-force"),
-            Decision::Proved(_) => !cx.replicas.has_guardians() || planted!("reader-unconfirmed"),
+            Decision::Proved(_) => !cx.log.has_guardians() || planted!("reader-unconfirmed"),
         };
         if is_done {
             self.commit_at_root(cx);
@@ -106,7 +106,7 @@ impl Branch {
     }
 
     /// The decision is forced. But it may have reached the log only in a later term, where it is void.
-    fn conclude(&mut self, cx: &mut Context, shared: &mut Shared, is_in_time: bool) {
+    fn conclude(&mut self, cx: &mut TxnContext, shared: &mut Shared, is_in_time: bool) {
         if is_in_time {
             return self.commit_at_root(cx);
         }
@@ -117,7 +117,7 @@ impl Branch {
         self.abort(cx, shared, abort, Word::Forced);
     }
 
-    fn commit_at_root(&mut self, cx: &mut Context) {
+    fn commit_at_root(&mut self, cx: &mut TxnContext) {
         let Role::Root(owner) = &mut self.role else { unreachable!("only a root decides") };
         cx.out.count("commits");
         let took = cx.now.since(Time(self.age));
@@ -142,7 +142,7 @@ impl Branch {
     /// The superior says that the transaction has committed, with these ballots.
     pub fn handle_commit(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         from: HostId,
         commit: Commit,
@@ -164,7 +164,7 @@ impl Branch {
     }
 
     /// The birth group says that the transaction has committed, and which parts of it the group still holds.
-    pub fn obey_commit(&mut self, cx: &mut Context, shared: &mut Shared, parts: &[Part]) {
+    pub fn obey_commit(&mut self, cx: &mut TxnContext, shared: &mut Shared, parts: &[Part]) {
         let own = parts.iter().find(|part| part.host == cx.config.host && self.has_cast(cx, part));
         if let Some(part) = own {
             self.participants.undo_after(cx, part);
@@ -175,18 +175,16 @@ impl Branch {
         self.take_commit(cx, shared, is_named, ballots, false);
     }
 
-    fn has_cast(&self, cx: &Context, part: &Part) -> bool {
+    fn has_cast(&self, cx: &TxnContext, part: &Part) -> bool {
         part.name().is_some_and(|name| match self.role {
-            Role::Recovered => {
-                name.branch == self.stamp && cx.replicas.own_ledger().has_ballot(name)
-            }
+            Role::Recovered => name.branch == self.stamp && cx.log.ledger().has_ballot(name),
             _ => self.records.find_vote(&[name.digest]) == Some(name.position),
         })
     }
 
     fn take_commit(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         is_named: bool,
         ballots: Vec<u32>,
@@ -207,7 +205,7 @@ impl Branch {
     }
 
     /// Tells the servers and the subordinates. If `delayed`, the superior waits to hear that this is done.
-    pub(super) fn commit(&mut self, cx: &mut Context, ballots: Vec<u32>, delayed: bool) {
+    pub(super) fn commit(&mut self, cx: &mut TxnContext, ballots: Vec<u32>, delayed: bool) {
         let txn = self.txn;
         self.log_end(cx, true);
         self.enter(cx.now, State::Committed);
@@ -224,13 +222,13 @@ impl Branch {
         }
     }
 
-    pub fn handle_heard(&mut self, cx: &mut Context, from: HostId) {
+    pub fn handle_heard(&mut self, cx: &mut TxnContext, from: HostId) {
         if self.is_committed() && self.take_answer(from) {
             self.pass_on_heard(cx);
         }
     }
 
-    fn pass_on_heard(&mut self, cx: &mut Context) {
+    fn pass_on_heard(&mut self, cx: &mut TxnContext) {
         match self.superior() {
             _ if self.awaits_subordinates() => {}
             Some(superior) => cx.send(superior, Heard { txn: self.txn }),
@@ -238,14 +236,14 @@ impl Branch {
         }
     }
 
-    pub fn handle_finish(&mut self, cx: &mut Context, from: HostId) {
+    pub fn handle_finish(&mut self, cx: &mut TxnContext, from: HostId) {
         if self.superior() == Some(from) {
             self.finish(cx);
         }
     }
 
     /// Everyone has heard of the commit, or has had the time to: now the delayed servers do.
-    pub(super) fn finish(&mut self, cx: &mut Context) {
+    pub(super) fn finish(&mut self, cx: &mut TxnContext) {
         if self.is_committed() {
             self.participants.tell(cx, self.ending(Outcome::Committed), false);
             self.subordinates
@@ -257,7 +255,7 @@ impl Branch {
 
     /// Needs no force: it comes before whatever depends on it in the same log, and if it is lost the
     /// host asks again. At the root, a logged decision has already said it.
-    pub(super) fn log_end(&mut self, cx: &mut Context, committed: bool) {
+    pub(super) fn log_end(&mut self, cx: &mut TxnContext, committed: bool) {
         if !matches!(self.state, State::Deciding(Decision::Logged(_))) {
             self.records.log_end(cx, self.txn, committed);
         }

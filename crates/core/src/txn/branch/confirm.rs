@@ -1,6 +1,6 @@
 //! Confirmations, by which an owner or a handler makes sure of what it has read.
 //!
-//! An owner is answered only once the root's [accounts](crate::txn::accounts) agree. A handler cannot wait for that,
+//! An owner is answered only once the root's [accounts](crate::txn::calls::accounts) agree. A handler cannot wait for that,
 //! since its own callers have yet to return. But it too may have read what a call wrote that a rolled-back host has
 //! forgotten. So its confirmation is also an *audit*: it spreads along the calls, and each caller must own up to what
 //! its callees have taken. A branch passes an audit on once, and answers for all that it has passed it to.
@@ -13,10 +13,10 @@ use bytes::Bytes;
 
 use super::{Branch, Target, returns::forgotten_call};
 use crate::{
-    context::Context,
+    context::TxnContext,
     txn::{
         Shared,
-        call::{Call, Callee, Caller},
+        calls::{Call, Callee, Caller},
         digest_of,
     },
 };
@@ -28,7 +28,7 @@ impl Branch {
     /// The owner or a handler wants to be sure of what it has read, without ending the transaction. This host and
     /// each one that it rests on prove that they still have their branches. A handler's callers also prove that they
     /// still wait for it: one that was rolled back may have forgotten the call, and the locks behind its argument.
-    pub fn confirm(&mut self, cx: &mut Context, shared: &mut Shared, caller: Caller) {
+    pub fn confirm(&mut self, cx: &mut TxnContext, shared: &mut Shared, caller: Caller) {
         cx.out.count("views_confirmed");
         let stamp = shared.next_stamp();
         // With the time, a handler that runs again after a rollback cannot make the same pledge.
@@ -52,7 +52,7 @@ impl Branch {
     /// has led to that call. Otherwise the superior's is for the whole subtree.
     pub fn handle_confirmation(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         (from, caller): (HostId, Caller),
         confirms: Option<CallChain>,
@@ -82,7 +82,7 @@ impl Branch {
 
     fn collect_confirmations(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         caller: Caller,
         mut hosts: Vec<HostId>,

@@ -14,8 +14,8 @@ use amalgam_wire::local::Begun;
 use super::{Branch, Unproved};
 use crate::{
     SessionId,
-    context::Context,
-    txn::{Shared, digest_of, owner::Owner},
+    context::TxnContext,
+    txn::{Shared, coordinator::owner::Owner, digest_of},
 };
 
 /// The protocol from which all replicas understand a decision's receipt.
@@ -25,7 +25,7 @@ impl Branch {
     /// Answers the request to begin, once the id is proved.
     pub fn prove_id(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         session: SessionId,
         tag: u64,
@@ -37,7 +37,7 @@ impl Branch {
         self.after_proof(cx, shared, Unproved::Begin);
     }
 
-    pub(super) fn show_id(&mut self, cx: &mut Context) {
+    pub(super) fn show_id(&mut self, cx: &mut TxnContext) {
         if let Some(&Owner::Beginning { session, tag }) = self.owner() {
             self.set_owner(Owner::Working(session));
             cx.notify(session, self.begun(tag));

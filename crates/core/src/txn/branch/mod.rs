@@ -40,7 +40,9 @@ use std::{
 use amalgam_wire::{
     Abort, HostId, Lsn, Stamp, TxnId, inspect,
     local::InDoubt,
-    peer::{self, HostTerm},
+    peer::{
+        HostTerm, {self},
+    },
 };
 
 use self::{
@@ -48,16 +50,17 @@ use self::{
     timing::Timing, watch::Inquiry,
 };
 pub(super) use self::{calls::Target, identity::RECEIPTS_SINCE};
-use super::{
-    accounts::Accounts, ballots::Ballots, call::Calls, held::Invocation, owner::Owner,
-    participants::Participants, records::Records,
-};
 use crate::{
     SessionId, Time,
-    context::Context,
+    context::TxnContext,
     ledger::{News, Open},
     replica::Ticket,
-    servers::ServerId,
+    servers::{ServerId, Servers},
+    txn::{
+        calls::{Calls, accounts::Accounts, ballots::Ballots},
+        coordinator::owner::Owner,
+        participant::{held::Invocation, records::Records, servers::Participants},
+    },
 };
 
 /// A subordinate outlives the root's deadline by this much, so that the root gives the reason.
@@ -180,11 +183,11 @@ impl Branch {
     }
 
     /// An earlier run has voted for it. The transaction could run on for long and still fail, so the branch objects.
-    pub fn recovered(cx: &mut Context, txn: TxnId, open: &Open) -> Self {
+    pub fn recovered(cx: &mut TxnContext, txn: TxnId, open: &Open) -> Self {
         let stamp = open.branch.unwrap_or_default();
         let mut branch = Self::new(cx.now, txn, stamp, 0, Role::Recovered, cx.now);
         (branch.is_bound, branch.is_late) = (true, true);
-        branch.participants = Participants::recovered(&mut cx.servers, open);
+        branch.participants = Participants::recovered(cx.servers, open);
         branch.records = Records::recovered();
         let abort = super::lost_its_part(cx.config.host);
         branch.send_objection(cx, &abort);
@@ -419,7 +422,7 @@ impl Branch {
     }
 
     /// The branch as an operator sees it.
-    pub fn describe(&self, cx: &Context) -> inspect::Branch {
+    pub fn describe(&self, now: Time, servers: &Servers) -> inspect::Branch {
         use inspect::{Phase, Polling};
         let phase = match self.state {
             State::Preparing => Phase::Voting,
@@ -434,27 +437,26 @@ impl Branch {
             let polling = if below.is_awaited { Polling::Asked } else { answered };
             inspect::Subordinate { host: below.host, polling: polling.into() }
         };
-        let birth = self.txn.birth;
         inspect::Branch {
             txn: self.txn,
             superior: self.superior(),
             recovered: self.is_recovered(),
             phase: phase.into(),
-            age_ms: cx.now.millis_since(self.began_at()),
-            still_ms: cx.now.millis_since(self.moved_at),
+            age_ms: now.millis_since(self.began_at()),
+            still_ms: now.millis_since(self.moved_at),
             timeout_ms: matches!(phase, Phase::Working | Phase::Voting)
-                .then(|| self.deadline.millis_since(cx.now)),
+                .then(|| self.deadline.millis_since(now)),
             vote: self.participants.strongest().max(self.ballots.strongest()).into(),
-            members: self.participants.describe(&cx.servers),
+            members: self.participants.describe(servers),
             subordinates: self.subordinates.iter().map(subordinate).collect(),
-            called_servers: self.calls.servers().map(|it| cx.servers[it].name.clone()).collect(),
+            called_servers: self.calls.servers().map(|it| servers[it].name.clone()).collect(),
             called_hosts: self.calls.host_of_each().collect(),
             tokens: self.calls.tokens() as u32,
             proving: self.is_proving(),
             owner: None,
             label: self.observed.label(),
             unanswered: self.inquiry.is_unanswered,
-            birth_group: [&[birth], cx.replicas.guardians(birth)].concat(),
+            birth_group: Vec::new(),
         }
     }
 }

@@ -9,12 +9,12 @@ use siphasher::sip::SipHasher13;
 use super::Branch;
 use crate::{
     Time,
-    context::Context,
+    context::TxnContext,
     observer::{Operation, Span},
     servers::ServerId,
     txn::{
         Shared,
-        call::{Call, Callee, Caller},
+        calls::{Call, Callee, Caller},
     },
 };
 
@@ -65,7 +65,7 @@ impl Branch {
     /// A call is no longer outstanding, since it has been answered or the transaction aborts.
     pub(super) fn end_call(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         call: &Call,
         abort: Option<&Abort>,
@@ -94,7 +94,7 @@ impl Branch {
     }
 
     /// To be called once, when the branch has ended.
-    pub fn observe_end(&self, cx: &mut Context) {
+    pub fn observe_end(&self, cx: &mut TxnContext) {
         let Observed { parent, first_server, more_servers, .. } = &self.observed;
         let abort = self.end().flatten();
         if let Some(abort) = abort {
@@ -118,7 +118,7 @@ impl Branch {
     #[cold]
     fn end_span(
         &self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         parent: Traceparent,
         (number, operation): (u64, Operation),
         start: Time,

@@ -7,25 +7,28 @@
 use amalgam_wire::{
     Abort, Answer, CallResult, HostId, Reason, Stamp, Vote,
     local::Reply,
-    peer::{self, Ballot, HostTerm, Return},
-    record::{BallotName, Pledge},
+    peer::{
+        Ballot, HostTerm, Return, {self},
+    },
+    record::BallotName,
 };
 use crc32c::{crc32c, crc32c_append};
 use prost::Message;
 
 use super::{Branch, State, Subordinate};
 use crate::{
-    comparison::Comparison,
-    context::Context,
-    fencing,
+    context::TxnContext,
     servers::ServerId,
     txn::{
         Shared,
-        call::{Call, Callee, Caller},
+        calls::{Call, Callee, Caller},
         digest_of, lost_its_part,
         proofs::Basis,
     },
 };
+
+/// With more exceptions than this, what is settled does not ride a ballot. The birth host asks for it.
+const EXCEPTIONS_MAX: usize = 64;
 
 /// What waits for an entry of this host's own log to be proved.
 #[derive(Debug)]
@@ -43,7 +46,7 @@ impl Branch {
     /// A local server answers a call, and may offer its vote.
     pub fn handle_reply(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         server: ServerId,
         mut reply: Reply,
@@ -98,7 +101,7 @@ impl Branch {
     /// Another host answers a call.
     pub fn handle_return(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         from: HostId,
         returned: Return,
@@ -146,7 +149,7 @@ impl Branch {
     /// A return has waited in vain for its proof. No other will come, so a stopped branch must not wait for one.
     pub fn handle_unproved_return(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         (from, stamp): (HostId, Stamp),
         abort: Abort,
@@ -161,7 +164,7 @@ impl Branch {
     /// Takes in the ballots of a return or a vote, which is proved.
     pub(super) fn take_ballots(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         from: HostId,
         ballots: Vec<Ballot>,
     ) -> Result<(), Abort> {
@@ -195,13 +198,13 @@ impl Branch {
                 result = Err(lost_its_part(voter));
             }
         }
-        self.ballots.limit_redo(&cx.config);
-        if let Some((one, other)) = self.ballots.uncompared_pair(host, cx.comparison.uncompared()) {
+        self.ballots.limit_redo(cx.config);
+        if let Some((one, other)) = self.ballots.uncompared_pair(host, cx.uncompared()) {
             let why = format!(
                 "host {one} has restarted, and has yet to compare its log with host {other}"
             );
             result = result.and(Err(Abort::new(Reason::Failure, &why)));
-            Comparison::mediate(cx, one, other, from);
+            cx.mediate(one, other, from);
         }
         result
             .and(self.closed_term(cx.news.table()).map_or(Ok(()), |host| Err(lost_its_part(host))))
@@ -210,7 +213,7 @@ impl Branch {
     /// Answers a call with what this host itself has to say.
     pub fn answer_for_host(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         caller: Caller,
         result: CallResult,
@@ -227,7 +230,7 @@ impl Branch {
     /// Answers a call that leaves the transaction running.
     pub(super) fn answer(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         caller: Caller,
         result: CallResult,
@@ -268,7 +271,7 @@ impl Branch {
     }
 
     /// What would prove the vote in a return, if the return can have one.
-    fn basis_of_vote(&self, cx: &mut Context) -> Option<Basis> {
+    fn basis_of_vote(&self, cx: &mut TxnContext) -> Option<Basis> {
         let has_offers = self.calls.is_empty() && self.participants.have_all_voted();
         if self.is_root() || self.is_late || !has_offers || !self.participants.may_vote_unasked() {
             return None;
@@ -277,7 +280,7 @@ impl Branch {
             basis if self.participants.is_empty() => Some(basis),
             // A long run of calls should not pay a force for each.
             _ if self.records.redo().is_none() => (!self.is_bound).then_some(Basis::Disks),
-            Basis::Memory if fencing::would_collect(cx, self.txn.birth) => Some(Basis::Memory),
+            Basis::Memory if cx.log.would_collect(self.txn.birth) => Some(Basis::Memory),
             _ => Some(Basis::Disks),
         }
     }
@@ -285,7 +288,7 @@ impl Branch {
     /// Logs a return and sends it. With a `vote` it binds the branch.
     pub(super) fn send_return(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         to: HostId,
         mut returned: Return,
@@ -306,7 +309,7 @@ impl Branch {
     /// carry, and says what must prove it.
     pub(super) fn cast(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         vote: Option<Basis>,
         digest: u32,
@@ -320,16 +323,16 @@ impl Branch {
             vote: vote.map(|_| self.participants.strongest().into()),
             needs_outcome: self.participants.need_outcome().then_some(true),
             delayed: self.participants.is_any_delayed().then_some(true),
-            last_calls: self.participants.last_calls(&cx.servers),
+            last_calls: self.participants.last_calls(cx.servers),
             taken: self.accounts.taken.clone(),
             confirmed: self.accounts.confirmed.clone(),
-            uncompared: cx.comparison.uncompared().iter().copied().collect(),
+            uncompared: cx.uncompared().iter().copied().collect(),
             ..Ballot::default()
         };
         match self.records.redo().filter(|_| basis == Basis::Memory) {
             _ if vote.is_none() => {}
             Some(redo) => own.redo = redo.into(),
-            None => own.forced = self.participants.last_records(&cx.servers),
+            None => own.forced = self.participants.last_records(cx.servers),
         }
         let mut ballots = if self.is_root() { Vec::new() } else { self.ballots.take() };
         // With the time, two histories differ even if their servers have changed only their memory.
@@ -345,7 +348,7 @@ impl Branch {
         let name = BallotName { branch: own.branch, position: own.position, digest: own.digest };
         let closed = vote.map(|_| {
             self.participants
-                .unlogged(&cx.servers, self.is_late || planted!("restart-forgets-readers"))
+                .unlogged(cx.servers, self.is_late || planted!("restart-forgets-readers"))
         });
         if vote.is_some() {
             cx.out.count(if basis == Basis::Disks { "votes_forced" } else { "votes_from_memory" });
@@ -355,22 +358,21 @@ impl Branch {
         match closed.filter(|closed| own.needs_outcome() || !closed.is_empty()) {
             Some(closed) => self.records.log_prepared(cx, self.txn, closed, Some(name)),
             None if basis == Basis::Nothing => {}
-            None => cx.replicas.write(Pledge { checksum: own.digest }.into()),
+            None => cx.log.pledge(own.digest),
         }
-        own.settled = fencing::settled(cx, self.txn.birth)
-            .filter(|it| it.except.len() <= fencing::EXCEPTIONS_MAX);
+        own.settled = cx.log.settled(self.txn.birth).filter(|it| it.except.len() <= EXCEPTIONS_MAX);
         ballots.push(own);
         (ballots, basis)
     }
 
     /// Does this once the branch's last pledge is proved.
-    pub(super) fn after_proof(&mut self, cx: &mut Context, shared: &mut Shared, then: Unproved) {
+    pub(super) fn after_proof(&mut self, cx: &mut TxnContext, shared: &mut Shared, then: Unproved) {
         shared.proofs.await_proof(self.pledge, self.txn);
         self.unproved.push_back((self.pledge, then));
         self.release_proved(cx, shared);
     }
 
-    pub(super) fn release_proved(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub(super) fn release_proved(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         let mut at = 0;
         while let Some((ticket, next)) = self.unproved.get(at)
             && shared.proofs.is_proved(*ticket)
@@ -398,12 +400,18 @@ impl Branch {
         }
     }
 
-    pub(super) fn is_accounted_for(&self, cx: &Context) -> bool {
+    pub(super) fn is_accounted_for(&self, cx: &TxnContext) -> bool {
         self.ballots.are_accounted_for(cx.config.host, &self.accounts)
     }
 
     /// Hands a reply to a caller on this host. Last calls take locks like others, so the votes wait for them.
-    fn show(&mut self, cx: &mut Context, shared: &mut Shared, caller: Caller, result: CallResult) {
+    fn show(
+        &mut self,
+        cx: &mut TxnContext,
+        shared: &mut Shared,
+        caller: Caller,
+        result: CallResult,
+    ) {
         assert!(
             matches!(self.state, State::Working | State::Preparing),
             "{:?} shows a reply",
@@ -419,7 +427,7 @@ impl Branch {
     }
 }
 
-pub(super) fn forgotten_call(cx: &mut Context) -> Abort {
+pub(super) fn forgotten_call(cx: &mut TxnContext) -> Abort {
     cx.out.count("trees_of_two_histories");
     Abort::new(Reason::Failure, "one of its hosts was rolled back, and has forgotten a call")
 }

@@ -1,4 +1,4 @@
-//! The issuer's side of a [token](crate::txn::tokens): a call that stays outstanding until the token is recalled.
+//! The issuer's side of a [token](crate::txn::calls::tokens): a call that stays outstanding until the token is recalled.
 
 use amalgam_wire::{
     Abort, Answer, CallResult, Reason, Secret, Stamp, local::Recall, peer::Objection,
@@ -8,10 +8,10 @@ use bytes::Bytes;
 use super::Branch;
 use crate::{
     SessionId,
-    context::Context,
+    context::TxnContext,
     txn::{
         Shared,
-        call::{Caller, Presented},
+        calls::{Caller, Presented},
     },
 };
 
@@ -30,7 +30,7 @@ impl Branch {
     /// The issuer of a token has its response, or has given up on it.
     pub fn recall_token(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         by: SessionId,
         recall: Recall,
@@ -71,7 +71,7 @@ impl Branch {
     /// The bearer's reply and the issuer's recall come by different ways, in either order.
     pub(super) fn close_token_if_done(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         stamp: Stamp,
     ) {
@@ -101,7 +101,7 @@ impl Branch {
 
     fn close_token(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         stamp: Stamp,
         result: CallResult,

@@ -18,10 +18,9 @@ use amalgam_wire::{
 use super::{Branch, DEADLINE_SLACK, State, Subordinate, Unproved};
 use crate::{
     SessionId,
-    context::Context,
-    fencing,
+    context::TxnContext,
     servers::ServerId,
-    txn::{Shared, call::Caller, digest_of, owner::Owner, proofs::Basis},
+    txn::{Shared, calls::Caller, coordinator::owner::Owner, digest_of, proofs::Basis},
 };
 
 /// Whatever the deadline, the root gives up on votes in time to decide within 5 seconds.
@@ -43,7 +42,7 @@ impl Branch {
     /// The owner asks to commit.
     pub fn request_commit(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         session: SessionId,
         tag: u64,
@@ -53,7 +52,7 @@ impl Branch {
             return;
         }
         let mut last_calls = self.ballots.last_calls();
-        let own = self.participants.last_calls(&cx.servers);
+        let own = self.participants.last_calls(cx.servers);
         last_calls.extend(own.into_iter().map(|server| (cx.config.host, server)));
         // A checkpoint has already named the locks that its heir gets.
         if last_calls.is_empty() || self.chain.next.is_some() {
@@ -69,7 +68,7 @@ impl Branch {
     }
 
     /// At the root, once no call is left to be made or answered.
-    pub(super) fn collect_votes(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub(super) fn collect_votes(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         // A host that is behind may get here before its watch has seen the deadline.
         if self.deadline <= cx.now {
             return self.fail(cx, shared, Abort::new(Reason::Timeout, "its deadline passed"));
@@ -88,13 +87,18 @@ impl Branch {
         self.after_proof(cx, shared, Unproved::Round);
     }
 
-    pub(super) fn start_first_round(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub(super) fn start_first_round(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         // Every host must hear of a chained transaction, whether or not it has voted.
         let hosts = self.ballots.paths_to(|it| it.vote.is_none() || self.chain.next.is_some());
         self.start_round_at_root(cx, shared, hosts);
     }
 
-    fn start_round_at_root(&mut self, cx: &mut Context, shared: &mut Shared, hosts: Vec<HostId>) {
+    fn start_round_at_root(
+        &mut self,
+        cx: &mut TxnContext,
+        shared: &mut Shared,
+        hosts: Vec<HostId>,
+    ) {
         let mut distant = Vec::new();
         for (host, stamp) in self.ballots.every_nth_level(&hosts, LEVELS_MAX) {
             // The links of the tree may work although this one does not.
@@ -127,7 +131,7 @@ impl Branch {
     /// Asks those of its subordinates that are among `hosts`, and its own servers.
     pub fn start_round(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         round: u32,
         hosts: Vec<HostId>,
@@ -157,7 +161,7 @@ impl Branch {
     /// A local server that was asked votes.
     pub fn handle_ballot(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         (session, server): (SessionId, ServerId),
         ballot: local::Ballot,
@@ -178,7 +182,7 @@ impl Branch {
     /// A subordinate answers for its subtree, and the answer is proved.
     pub fn handle_voted(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         from: HostId,
         voted: Voted,
@@ -194,7 +198,7 @@ impl Branch {
     }
 
     /// Goes on once its servers and its subordinates have answered.
-    pub(super) fn conclude_round(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub(super) fn conclude_round(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         if self.participants.is_any_voting() || self.awaits_subordinates() {
             return;
         }
@@ -216,18 +220,18 @@ impl Branch {
     }
 
     /// A subordinate answers Prepare. If a late call has given it more to do, it answers without a vote.
-    fn vote(&mut self, cx: &mut Context, shared: &mut Shared, asker: HostId) {
+    fn vote(&mut self, cx: &mut TxnContext, shared: &mut Shared, asker: HostId) {
         let vote = self.has_all_votes().then(|| {
             // A call for its heir will pass for the outcome, which is sound only if this vote is the true one.
             let must_force = !self.records.is_empty()
                 || self.chain.next.is_some()
                 || self.participants.need_forced_vote()
                 // Its readers have let go, and whoever overwrites what they have read must get their news.
-                || !cx.news.is_forced(&cx.replicas);
+                || !cx.is_news_forced();
             let is_volatile = self.participants.strongest() == Vote::Volatile;
             match Basis::cheapest(cx) {
                 _ if must_force => Basis::Disks,
-                Basis::Memory if is_volatile && !fencing::would_collect(cx, self.txn.birth) => {
+                Basis::Memory if is_volatile && !cx.log.would_collect(self.txn.birth) => {
                     Basis::Disks
                 }
                 Basis::Nothing if self.participants.need_outcome() => Basis::Disks,
@@ -238,7 +242,7 @@ impl Branch {
         self.enter(cx.now, State::Working);
         let voted = Voted { txn: self.txn, round: self.round, ballots, news: None, proof: None };
         shared.proofs.send(cx, asker, voted.into(), basis);
-        self.chain.vote_force = vote.and(self.chain.next).map(|_| cx.replicas.force());
+        self.chain.vote_force = vote.and(self.chain.next).map(|_| cx.log.force());
     }
 
     fn has_all_votes(&self) -> bool {

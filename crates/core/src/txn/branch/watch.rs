@@ -7,12 +7,14 @@ use amalgam_wire::{Abort, HostId, Outcome, Reason, peer::Suspect, record::Part};
 use super::{Branch, Role, State, abort::Word};
 use crate::{
     Time,
-    context::Context,
+    context::TxnContext,
     peers::{Check, Health, Uptime, Urgency},
     txn::{
         Shared, already_ended,
-        inquiries::{Inquiries, OVERDUE},
-        lost_its_part, not_open, owner, unreachable,
+        coordinator::owner,
+        lost_its_part, not_open,
+        recovery::inquiries::{Inquiries, OVERDUE},
+        unreachable,
     },
 };
 
@@ -48,7 +50,7 @@ impl Branch {
     /// The birth group has answered. The root may not have waited for this branch, so this makes news.
     pub fn obey(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         shared: &mut Shared,
         outcome: Outcome,
         parts: &[Part],
@@ -81,7 +83,7 @@ impl Branch {
     }
 
     /// Its birth group has committed this part, if any, and will commit no other ballot of this branch.
-    pub fn obey_fence(&mut self, cx: &mut Context, shared: &mut Shared, part: Option<&Part>) {
+    pub fn obey_fence(&mut self, cx: &mut TxnContext, shared: &mut Shared, part: Option<&Part>) {
         if self.is_root() || self.is_committed() {
             return;
         }
@@ -99,7 +101,7 @@ impl Branch {
 
     /// Records of these servers are about to be restored, and may follow this transaction's on the same
     /// keys. A server could not tell that its outcome comes first, so it starts only once that is known.
-    pub fn close_servers(&mut self, cx: &mut Context, is_restored: impl Fn(&str) -> bool) {
+    pub fn close_servers(&mut self, cx: &mut TxnContext, is_restored: impl Fn(&str) -> bool) {
         let closed = self.participants.close_writers(cx, is_restored);
         if !closed.is_empty() {
             self.records.log_prepared(cx, self.txn, closed, None);
@@ -113,7 +115,7 @@ impl Branch {
     }
 
     /// Messages to and from `peer` may be lost, and most likely it has died.
-    pub fn handle_link_lost(&mut self, cx: &mut Context, shared: &mut Shared, peer: HostId) {
+    pub fn handle_link_lost(&mut self, cx: &mut TxnContext, shared: &mut Shared, peer: HostId) {
         if self.awaited().any(|host| host == peer) {
             self.fail(cx, shared, unreachable(peer));
         }
@@ -131,7 +133,7 @@ impl Branch {
             || STALLED <= still && (settled_too || still < SETTLED)
     }
 
-    pub fn watch(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub fn watch(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         let (is_overdue, still) = (self.deadline <= cx.now, cx.now.since(self.moved_at));
         if planted!("presume-abort") && self.is_bound && cx.peers.is_down(cx.now, self.txn.birth) {
             return self.handle_abort(cx, shared, unreachable(self.txn.birth));
@@ -160,7 +162,7 @@ impl Branch {
         !self.unproved.is_empty() || !self.undelivered.is_empty()
     }
 
-    fn find_fault(&self, cx: &mut Context, is_overdue: bool) -> Option<Abort> {
+    fn find_fault(&self, cx: &mut TxnContext, is_overdue: bool) -> Option<Abort> {
         let needs_own_group = self.is_proving() || !self.calls.is_empty() || self.round > 0;
         if let Some(abort) = not_open(cx).filter(|_| needs_own_group) {
             // No vote and no return of its calls could be proved, and they may be waiting in a cycle.
@@ -188,14 +190,14 @@ impl Branch {
     }
 
     /// A blocker does not wait out a silence. It has the host's guardians look, and gives up once they have taken over.
-    pub(super) fn gives_up(&self, cx: &mut Context, host: HostId) -> bool {
+    pub(super) fn gives_up(&self, cx: &mut TxnContext, host: HostId) -> bool {
         let (health, is_blocker) = (self.watch_peer(cx, host), cx.marks.is_blocker(self.txn));
         if is_blocker
             && health == Health::Quiet
             && host != self.txn.birth
             && cx.peers.may_report(cx.now, host)
         {
-            for guardian in cx.replicas.guardians(host).to_vec() {
+            for guardian in cx.log.groups().guardians(host).to_vec() {
                 cx.send(guardian, Suspect { host });
             }
         }
@@ -209,7 +211,7 @@ impl Branch {
         self.subordinates.iter().filter(move |_| may_wait).map(|below| below.host)
     }
 
-    fn give_up_on_decision(&mut self, cx: &mut Context) {
+    fn give_up_on_decision(&mut self, cx: &mut TxnContext) {
         let Role::Root(owner) = &mut self.role else { return };
         if owner.session().is_some() {
             tracing::warn!(txn = %self.txn, "its decision has not reached a majority");
@@ -221,17 +223,17 @@ impl Branch {
 
     /// A probe from the root shows that the transaction runs, and that the root watches the link between the two.
     /// So a long call needs checks in only one direction.
-    pub fn note_probe(&mut self, cx: &Context, from: HostId) {
+    pub fn note_probe(&mut self, cx: &TxnContext, from: HostId) {
         if from == self.txn.birth {
             self.inquiry.probed_until = cx.now + cx.peers.longest_interval() * 5 / 4;
         }
     }
 
-    fn is_urgent(&self, cx: &Context) -> bool {
+    fn is_urgent(&self, cx: &TxnContext) -> bool {
         self.objects(cx.now) || cx.marks.is_blocker(self.txn)
     }
 
-    fn watch_peer(&self, cx: &mut Context, host: HostId) -> Health {
+    fn watch_peer(&self, cx: &mut TxnContext, host: HostId) -> Health {
         if self.is_late || self.is_urgent(cx) {
             cx.peers.watch(cx.now, host, self.moved_at, Urgency::Pressing)
         } else if host == self.txn.birth
@@ -246,8 +248,8 @@ impl Branch {
 
     /// To ask the guardians is to have them take over, and a host that only stalled then loses all that it
     /// had under way. So that is done early only for the sake of those who wait for the locks.
-    fn watch_birth_group(&mut self, cx: &mut Context, shared: &mut Shared) {
-        let birth = cx.who_leads(self.txn.birth);
+    fn watch_birth_group(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
+        let birth = cx.log.groups().who_leads(self.txn.birth);
         let silence =
             self.inquiry.asked_at.map_or(Health::Fine, |at| cx.peers.judge_silence(birth, at));
         self.inquiry.is_unanswered = silence != Health::Fine;
@@ -261,14 +263,14 @@ impl Branch {
     }
 
     /// The first question leaves at once, and later ones go with checks.
-    fn ask_guardians(&mut self, cx: &mut Context, shared: &mut Shared) {
+    fn ask_guardians(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         let Some((since, widened_at)) = self.inquiry.widened_at else {
             self.inquiry.widened_at = Some((cx.now, cx.peers.uptime()));
             self.inquiry.asked_at.get_or_insert(cx.peers.uptime());
             return shared.inquiries.ask(cx, self.txn, true, self.objects(cx.now));
         };
         let silence = cx.peers.uptime_since(widened_at);
-        for host in cx.who_answers_for(self.txn.birth, true) {
+        for host in cx.log.groups().who_answers_for(self.txn.birth, true) {
             cx.peers.watch(cx.now, host, since, Urgency::Takeover);
         }
         if silence >= GROUP_SILENCE_MAX
@@ -280,7 +282,7 @@ impl Branch {
     }
 
     /// Adds its question to those checks of this turn that go to its birth group.
-    pub(in crate::txn) fn add_inquiry(&mut self, cx: &Context, inquiries: &mut Inquiries) {
+    pub(in crate::txn) fn add_inquiry(&mut self, cx: &TxnContext, inquiries: &mut Inquiries) {
         if self.is_root() || self.is_committed() || self.end().is_some() {
             return;
         }
@@ -293,7 +295,10 @@ impl Branch {
         };
         if widely
             || still >= STALLED
-                && cx.peers.check_of(cx.who_leads(self.txn.birth)).is_some_and(is_wanted)
+                && cx
+                    .peers
+                    .check_of(cx.log.groups().who_leads(self.txn.birth))
+                    .is_some_and(is_wanted)
         {
             self.inquiry.asked_at.get_or_insert(cx.peers.uptime());
             inquiries.add_to_checks(cx, self.txn, widely, self.objects(cx.now));

@@ -18,14 +18,18 @@ use amalgam_wire::{
     Abort, HostId, NEVER_ISSUED, Outcome, TxnId,
     local::{AskOutcome, Finished, Known},
     peer::{Inquire, Verdict, Verdicts},
-    record::{Part, Pledge},
+    record::Part,
 };
 
-use super::{digest_of, owner, table::Table};
-use crate::{SessionId, Time, context::Context, replica::Ticket};
+use crate::{
+    SessionId, Time,
+    context::TxnContext,
+    replica::Ticket,
+    txn::{coordinator::owner, digest_of, table::Table},
+};
 
 /// An outcome that should have come at once is asked for after this long.
-pub(super) const OVERDUE: Duration = Duration::from_millis(200);
+pub(crate) const OVERDUE: Duration = Duration::from_millis(200);
 /// After this long, whoever still cares has asked again.
 const QUESTION_LIFE: Duration = Duration::from_millis(500);
 const QUESTIONS_MAX: usize = 1 << 16;
@@ -39,7 +43,7 @@ enum Asker {
 }
 
 #[derive(Default)]
-pub(super) struct Inquiries {
+pub(crate) struct Inquiries {
     /// Those that wait for an answer here, and when they give up.
     waiting: BTreeMap<(TxnId, Asker), Time>,
     /// What this turn has gathered for each host. A question says whether it is an objection too.
@@ -64,22 +68,22 @@ impl Inquiries {
     }
 
     /// Asks the birth host at once, and if `widely`, its guardians too.
-    pub fn ask(&mut self, cx: &Context, txn: TxnId, widely: bool, objects: bool) {
-        for host in cx.who_answers_for(txn.birth, widely) {
+    pub fn ask(&mut self, cx: &TxnContext, txn: TxnId, widely: bool, objects: bool) {
+        for host in cx.log.groups().who_answers_for(txn.birth, widely) {
             self.ask_host(cx, host, txn, objects);
         }
     }
 
     /// Asks those of them that get a [check](crate::peers) in this turn.
-    pub fn add_to_checks(&mut self, cx: &Context, txn: TxnId, widely: bool, objects: bool) {
-        for host in cx.who_answers_for(txn.birth, widely) {
+    pub fn add_to_checks(&mut self, cx: &TxnContext, txn: TxnId, widely: bool, objects: bool) {
+        for host in cx.log.groups().who_answers_for(txn.birth, widely) {
             if cx.peers.check_of(host).is_some() {
                 self.ask_host(cx, host, txn, objects);
             }
         }
     }
 
-    fn ask_host(&mut self, cx: &Context, host: HostId, txn: TxnId, objects: bool) {
+    fn ask_host(&mut self, cx: &TxnContext, host: HostId, txn: TxnId, objects: bool) {
         if host != txn.birth {
             self.unanswered_until = cx.now + QUESTION_LIFE;
         }
@@ -89,7 +93,7 @@ impl Inquiries {
     /// A local process asks about any transaction.
     pub fn ask_outcome(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         table: &Table,
         session: SessionId,
         ask: AskOutcome,
@@ -112,7 +116,7 @@ impl Inquiries {
 
     pub fn handle_inquire(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         table: &Table,
         from: HostId,
         inquire: Inquire,
@@ -126,7 +130,7 @@ impl Inquiries {
                 self.tell(cx, Asker::Peer(from), verdict);
             } else if txn.birth == cx.config.host {
                 self.keep(cx, txn, Asker::Peer(from));
-            } else if cx.replicas.guardians(txn.birth).contains(&cx.config.host) {
+            } else if cx.log.groups().guardians(txn.birth).contains(&cx.config.host) {
                 self.keep(cx, txn, Asker::Peer(from));
                 if from != txn.birth {
                     self.ask(
@@ -137,20 +141,24 @@ impl Inquiries {
                     );
                 }
                 if !planted!("no-takeover") {
-                    cx.replicas.doubt(cx.now, txn.birth, &mut cx.out);
+                    cx.doubt(txn.birth);
                 }
             }
         }
     }
 
     /// Answers the waiting questions about a group whose ledger has moved on.
-    pub fn answer_for(&mut self, cx: &mut Context, table: &Table, group: HostId) {
+    pub fn answer_for(&mut self, cx: &mut TxnContext, table: &Table, group: HostId) {
         if group != cx.config.host
-            && cx.replicas.leads(group)
-            && cx.replicas.ledger(group).is_some_and(|it| cx.news.table().term(group) < it.term())
+            && cx.log.groups().leads(group)
+            && cx
+                .log
+                .groups()
+                .ledger(group)
+                .is_some_and(|it| cx.news.table().term(group) < it.term())
         {
             // The news of the takeover tells all hosts that the ward is gone.
-            cx.news.learn_from_ledger(group, &mut cx.replicas);
+            cx.learn_news_of(group);
         }
         let first = (TxnId { birth: group, term: 0, sequence: 0 }, Asker::Peer(0));
         let asked = self.waiting.range(first..).map(|(&(txn, _), _)| txn);
@@ -161,10 +169,10 @@ impl Inquiries {
         }
     }
 
-    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+    pub fn handle_forced(&mut self, cx: &mut TxnContext, done: Ticket) {
         for (txn, _) in Vec::from_iter(self.pledging.extract_if(.., |_, force| *force <= done)) {
             // A receipt reaches the ledger only with its decision, and is then told from there.
-            if cx.replicas.own_ledger().outcome(txn) != Outcome::Committed {
+            if cx.log.outcome(txn) != Outcome::Committed {
                 self.tell_all(cx, &plain(txn, Outcome::Aborted));
             }
             if let Some(((session, tag), abort, _)) = self.refusals.remove(&txn) {
@@ -176,13 +184,12 @@ impl Inquiries {
     /// Answers a request to commit with an abort, once that is pledged.
     pub fn refuse_commit(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         txn: TxnId,
         (session, tag): (SessionId, u64),
         abort: Abort,
     ) {
-        if cx.replicas.has_guardians() && cx.replicas.own_ledger().outcome(txn) != Outcome::Aborted
-        {
+        if cx.log.has_guardians() && cx.log.outcome(txn) != Outcome::Aborted {
             self.pledge(cx, txn);
             self.refusals.insert(txn, ((session, tag), abort, cx.now));
         } else {
@@ -190,26 +197,26 @@ impl Inquiries {
         }
     }
 
-    fn pledge(&mut self, cx: &mut Context, txn: TxnId) {
+    fn pledge(&mut self, cx: &mut TxnContext, txn: TxnId) {
         if self.pledging.len() < QUESTIONS_MAX && !self.pledging.contains_key(&txn) {
-            cx.replicas.write(Pledge { checksum: digest_of("abort", txn) }.into());
-            self.pledging.insert(txn, cx.replicas.force());
+            cx.log.pledge(digest_of("abort", txn));
+            self.pledging.insert(txn, cx.log.force());
         }
     }
 
     /// What this host may say of a transaction at once.
-    fn verdict(&mut self, cx: &mut Context, table: &Table, txn: TxnId) -> Option<Verdict> {
+    fn verdict(&mut self, cx: &mut TxnContext, table: &Table, txn: TxnId) -> Option<Verdict> {
         let outcome = self.outcome(cx, table, txn)?;
         if outcome != Outcome::Undecided {
-            cx.news.learn_from_ledger(txn.birth, &mut cx.replicas);
+            cx.learn_news_of(txn.birth);
         }
-        let held = cx.replicas.ledger(txn.birth).filter(|_| outcome == Outcome::Committed);
+        let held = cx.log.groups().ledger(txn.birth).filter(|_| outcome == Outcome::Committed);
         let parts = held.into_iter().flat_map(|ledger| ledger.held().of_txn(txn));
         // A guardian answers even while the birth host refuses to serve for that.
-        let lacks_commits = (cx.replicas.ledger(txn.birth))
+        let lacks_commits = (cx.log.groups().ledger(txn.birth))
             .is_some_and(|it| it.watermarks().losses().contains_key(&txn.birth));
         let is_lost = outcome == Outcome::Aborted
-            && (lacks_commits || cx.replicas.has_accepted_loss_since(txn));
+            && (lacks_commits || cx.log.groups().has_accepted_loss_since(txn));
         Some(Verdict {
             parts: parts.map(Part::without_redo).collect(),
             may_be_lost: is_lost.then_some(true),
@@ -217,17 +224,17 @@ impl Inquiries {
         })
     }
 
-    fn outcome(&mut self, cx: &mut Context, table: &Table, txn: TxnId) -> Option<Outcome> {
+    fn outcome(&mut self, cx: &mut TxnContext, table: &Table, txn: TxnId) -> Option<Outcome> {
         let outcome = table.outcome(cx, txn)?;
-        let is_from_memory = txn.birth == cx.config.host
-            && cx.replicas.own_ledger().outcome(txn) == Outcome::Undecided;
+        let is_from_memory =
+            txn.birth == cx.config.host && cx.log.outcome(txn) == Outcome::Undecided;
         if !is_from_memory || planted!("abort-not-pledged") {
             return Some(outcome);
         }
         if outcome != Outcome::Aborted {
             // If this host has forgotten that it gave out the id, a poll finds it out.
             if table.get(txn).is_none() {
-                cx.replicas.confirm();
+                cx.log.confirm();
             }
             return Some(outcome);
         }
@@ -235,14 +242,14 @@ impl Inquiries {
         None
     }
 
-    pub fn tell_all(&mut self, cx: &mut Context, verdict: &Verdict) {
+    pub fn tell_all(&mut self, cx: &mut TxnContext, verdict: &Verdict) {
         let txn = verdict.txn;
         let all = (txn, Asker::Peer(0))..=(txn, Asker::Session(SessionId(u64::MAX), u64::MAX));
         let askers: Vec<_> = self.waiting.extract_if(all, |_, _| true).collect();
         askers.into_iter().for_each(|((_, asker), _)| self.tell(cx, asker, verdict.clone()));
     }
 
-    pub fn expire(&mut self, cx: &mut Context) {
+    pub fn expire(&mut self, cx: &mut TxnContext) {
         let expired: Vec<_> = self.waiting.extract_if(.., |_, at| *at <= cx.now).collect();
         expired.into_iter().for_each(|((txn, asker), _)| self.give_up(cx, txn, asker));
         let (now, patience) = (cx.now, owner::patience(cx));
@@ -252,7 +259,7 @@ impl Inquiries {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &mut TxnContext) {
         while let Some((host, questions)) = self.questions.pop_first() {
             for questions in Vec::from_iter(questions).chunks(TXNS_PER_MESSAGE) {
                 let txns = questions.iter().map(|&(txn, _)| txn).collect();
@@ -268,7 +275,7 @@ impl Inquiries {
         }
     }
 
-    fn keep(&mut self, cx: &mut Context, txn: TxnId, asker: Asker) {
+    fn keep(&mut self, cx: &mut TxnContext, txn: TxnId, asker: Asker) {
         if self.waiting.len() < QUESTIONS_MAX {
             self.waiting.insert((txn, asker), cx.now + QUESTION_LIFE);
         } else {
@@ -277,20 +284,18 @@ impl Inquiries {
     }
 
     /// Silence tells a peer more than "undecided" would: that it should ask others.
-    fn give_up(&mut self, cx: &mut Context, txn: TxnId, asker: Asker) {
+    fn give_up(&mut self, cx: &mut TxnContext, txn: TxnId, asker: Asker) {
         if let Asker::Session(..) = asker {
             self.tell(cx, asker, plain(txn, Outcome::Undecided));
         }
     }
 
-    fn tell(&mut self, cx: &mut Context, asker: Asker, verdict: Verdict) {
+    fn tell(&mut self, cx: &mut TxnContext, asker: Asker, verdict: Verdict) {
         match asker {
             Asker::Peer(host) => self.verdicts.entry(host).or_default().push(verdict),
             Asker::Session(session, tag) => {
-                let TxnId { birth, term, .. } = verdict.txn;
                 let is_given_up = verdict.outcome() == Outcome::Aborted
-                    && (cx.replicas.given_up_terms().iter())
-                        .any(|it| it.birth == birth && (it.from..it.below).contains(&term));
+                    && cx.log.groups().has_given_up_term_of(verdict.txn);
                 let may_be_lost = is_given_up.then_some(true).or(verdict.may_be_lost);
                 cx.notify(session, Known { tag, outcome: verdict.outcome, may_be_lost })
             }

@@ -7,20 +7,20 @@ use amalgam_wire::{
     local::{Finished, Notice},
 };
 
-use crate::{SessionId, context::Context, replica::Standing};
+use crate::{SessionId, context::TxnContext, replica::Standing};
 
 const UNDECIDED_AFTER: Duration = Duration::from_millis(500);
 const UNDECIDED_AFTER_MAX: Duration = Duration::from_secs(5);
 
 /// How long an owner waits for the log before it hears that there is no decision yet. That is soon if the
 /// host knows that it has no majority.
-pub(super) fn patience(cx: &Context) -> Duration {
-    let is_open = cx.replicas.standing() == Standing::Open || cx.is_reopening();
+pub(crate) fn patience(cx: &TxnContext) -> Duration {
+    let is_open = cx.log.standing() == Standing::Open || cx.log.is_reopening();
     if is_open { UNDECIDED_AFTER_MAX } else { UNDECIDED_AFTER }
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Owner {
+pub(crate) enum Owner {
     /// Its request to begin, with this tag, waits for the proof of its id.
     Beginning {
         session: SessionId,
@@ -50,19 +50,19 @@ impl Owner {
     }
 
     /// Answers its request to commit, if it has made one. It hears no more after that.
-    pub fn tell<N: Into<Notice>>(&mut self, cx: &mut Context, notice: impl FnOnce(u64) -> N) {
+    pub fn tell<N: Into<Notice>>(&mut self, cx: &mut TxnContext, notice: impl FnOnce(u64) -> N) {
         if let Self::Waiting { session, tag } = *self {
             cx.notify(session, notice(tag));
             *self = Self::Gone;
         }
     }
 
-    pub fn tell_outcome(&mut self, cx: &mut Context, outcome: Outcome, abort: Option<&Abort>) {
+    pub fn tell_outcome(&mut self, cx: &mut TxnContext, outcome: Outcome, abort: Option<&Abort>) {
         self.tell(cx, |tag| Finished { tag, outcome: outcome.into(), abort: abort.cloned() });
     }
 }
 
 /// Answers a request with an abort.
-pub(super) fn refuse(cx: &mut Context, session: SessionId, tag: u64, abort: Abort) {
+pub(crate) fn refuse(cx: &mut TxnContext, session: SessionId, tag: u64, abort: Abort) {
     cx.notify(session, Finished { tag, outcome: Outcome::Aborted.into(), abort: Some(abort) });
 }

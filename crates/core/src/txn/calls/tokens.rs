@@ -13,7 +13,7 @@
 //! A request must be complete before its token is issued, which the SDKs ensure. So the call that the
 //! issuer's host makes names all the hosts on whose locks the request rests.
 //!
-//! The transport does not wait for [proofs](super::proofs), so a request may outlive a rollback of
+//! The transport does not wait for [proofs](crate::txn::proofs), so a request may outlive a rollback of
 //! its issuer's machine. If the snapshot is older than the token, the token is refused, because it
 //! depends on the time of its issue. If it is newer, the host still knows all that the request rests on.
 
@@ -22,12 +22,12 @@ use std::{collections::BTreeMap, time::Duration};
 use amalgam_wire::{Abort, Secret, Stamp, Token, TxnId, peer::Redeem};
 use bytes::Bytes;
 
-use super::{owner::refuse, unreachable};
 use crate::{
     SessionId, Time,
-    context::{Context, Violation},
+    context::{TxnContext, Violation},
     peers::{Health, Urgency},
     servers::ServerId,
+    txn::{coordinator::owner::refuse, unreachable},
 };
 
 const BEARERS_MAX: usize = 1 << 14;
@@ -36,7 +36,7 @@ const ISSUER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The local processes that wait to hear whether their tokens are good.
 #[derive(Default)]
-pub(super) struct Bearers(BTreeMap<Stamp, Bearer>);
+pub(crate) struct Bearers(BTreeMap<Stamp, Bearer>);
 
 struct Bearer {
     session: SessionId,
@@ -57,7 +57,7 @@ impl Bearers {
     /// Shows a token to its issuer, whose answer will name `id`.
     pub fn redeem(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         id: Stamp,
         session: SessionId,
         tag: u64,
@@ -74,7 +74,7 @@ impl Bearers {
     /// The issuer has found a token good. None if its bearer has gone.
     pub fn take(
         &mut self,
-        cx: &Context,
+        cx: &TxnContext,
         id: Stamp,
         txn: TxnId,
     ) -> Option<(ServerId, (SessionId, u64))> {
@@ -83,19 +83,19 @@ impl Bearers {
     }
 
     /// The issuer has found a token good, if there is one, but its transaction can do no work here.
-    pub fn turn_away(&mut self, cx: &mut Context, id: Option<Stamp>, abort: Abort) {
+    pub fn turn_away(&mut self, cx: &mut TxnContext, id: Option<Stamp>, abort: Abort) {
         if let Some(Bearer { session, tag, .. }) = id.and_then(|id| self.0.remove(&id)) {
             refuse(cx, session, tag, abort);
         }
     }
 
-    pub fn handle_dishonoured(&mut self, cx: &mut Context, id: Stamp) {
+    pub fn handle_dishonoured(&mut self, cx: &mut TxnContext, id: Stamp) {
         if let Some(Bearer { session, tag, .. }) = self.0.remove(&id) {
             cx.refuse(session, tag, "the token is used or forged, or its transaction is over");
         }
     }
 
-    pub fn watch(&mut self, cx: &mut Context) {
+    pub fn watch(&mut self, cx: &mut TxnContext) {
         let mut is_hopeless = |bearer: &Bearer| {
             cx.now.since(bearer.since) >= ISSUER_PATIENCE
                 || cx.peers.watch(cx.now, bearer.token.issuer, bearer.since, Urgency::Routine)
@@ -108,20 +108,20 @@ impl Bearers {
     }
 }
 
-pub(super) fn new_token(cx: &Context, txn: TxnId, secret: &[u8]) -> Result<Token, Violation> {
+pub(crate) fn new_token(cx: &TxnContext, txn: TxnId, secret: &[u8]) -> Result<Token, Violation> {
     let secret = secret.try_into().map_err(|_| Violation("a secret has 16 bytes".into()))?;
     Ok(Token { txn, issuer: cx.config.host, secret })
 }
 
 /// What a token shows of a secret. A machine that was set back may draw the same one again, but at another time.
-pub(super) fn dated(secret: &Secret, issued_at: Time) -> Secret {
+pub(crate) fn dated(secret: &Secret, issued_at: Time) -> Secret {
     (u128::from_be_bytes(*secret)
         ^ u128::from(if planted!("token-undated") { 0 } else { issued_at.0 }))
     .to_be_bytes()
 }
 
 /// Compares in one piece, so that the time it takes says nothing of how close a guess was.
-pub(super) fn is_same(one: &Secret, other: &Secret) -> bool {
+pub(crate) fn is_same(one: &Secret, other: &Secret) -> bool {
     u128::from_ne_bytes(*one) ^ u128::from_ne_bytes(*other) == 0
         || planted!("any-secret") && one[..15] == other[..15]
 }

@@ -1,5 +1,9 @@
 //! What a new term finds in the log, and what the fence after a [gap](crate::fencing) brings.
 
+pub mod forget;
+pub mod inquiries;
+mod questions;
+
 use std::collections::BTreeMap;
 
 use amalgam_wire::{
@@ -7,30 +11,33 @@ use amalgam_wire::{
     record::{Ended, Part},
 };
 
-use super::{Manager, branch::Branch};
-use crate::{Fatal, Output, context::Context};
+use crate::{
+    Fatal, Output,
+    context::TxnContext,
+    txn::{Manager, branch::Branch},
+};
 
 impl Manager {
     /// This host leads its group in a new term. That is news, which stops all that rests on its earlier terms.
-    pub fn handle_opened(&mut self, cx: &mut Context, term: u64) {
+    pub fn handle_opened(&mut self, cx: &mut TxnContext, term: u64) {
         let is_first = !self.table.has_opened();
-        let is_log_used = !is_first || cx.replicas.own_ledger().watermarks().own().is_some();
-        self.table.open(term, is_log_used.then(|| cx.replicas.run()));
+        let is_log_used = !is_first || cx.log.ledger().watermarks().own().is_some();
+        self.table.open(term, is_log_used.then(|| cx.log.run()));
         self.shared.last_stamp.term = term;
-        cx.news.open(cx.config.host, term, &mut cx.replicas);
+        cx.open_news(term);
         if is_first {
             self.recover(cx);
         }
         self.heed_news(cx);
         // Otherwise an idle host would stir again for the news, long after it has opened.
-        cx.replicas.force();
+        cx.log.force();
         tracing::info!(term, "open");
         self.forgetter.schedule(cx);
         self.handle_advanced(cx, cx.config.host);
     }
 
     /// The guardians now answer "aborted" for whatever this host has not proposed, and may answer fences.
-    pub fn handle_deposed(&mut self, cx: &mut Context) {
+    pub fn handle_deposed(&mut self, cx: &mut TxnContext) {
         tracing::warn!("no longer leads its group");
         let abort = Abort::new(Reason::Failure, "its birth host lost the lead of its group");
         self.step_all(cx, Branch::is_root, |root, cx, shared| root.fail(cx, shared, abort.clone()));
@@ -38,11 +45,11 @@ impl Manager {
 
     /// A transaction with records and no end is in doubt if an earlier run may have voted for it. The log says so,
     /// except that formats before 8 only name the birth hosts that were trusted with such votes.
-    fn recover(&mut self, cx: &mut Context) {
-        for (txn, open) in cx.replicas.own_ledger().open().clone() {
-            let was_trusted = cx.replicas.own_ledger().trusted().contains_key(&txn.birth);
+    fn recover(&mut self, cx: &mut TxnContext) {
+        for (txn, open) in cx.log.ledger().open().clone() {
+            let was_trusted = cx.log.ledger().trusted().contains_key(&txn.birth);
             if !open.prepared && !was_trusted || planted!("vote-presumed-aborted") {
-                cx.replicas.write(Ended { txn, committed: false }.into());
+                cx.log.append(Ended { txn, committed: false });
                 cx.out.count("unprepared_records_aborted");
             } else if txn.birth >= cx.config.placement.hosts() {
                 let why =
@@ -51,8 +58,7 @@ impl Manager {
             } else {
                 if !open.prepared {
                     // The trust goes with the gap.
-                    cx.replicas
-                        .write(amalgam_wire::record::Prepared { txn, ..Default::default() }.into());
+                    cx.log.append(amalgam_wire::record::Prepared { txn, ..Default::default() });
                 }
                 self.table.insert(Branch::recovered(cx, txn, &open));
                 self.shared.inquiries.ask(cx, txn, false, false);
@@ -66,7 +72,7 @@ impl Manager {
     /// settles the votes of earlier terms. It comes before the missing parts are logged.
     pub fn handle_fenced(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         term: u64,
         groups: &[HostId],
         parts: &[Part],
@@ -83,7 +89,7 @@ impl Manager {
     }
 
     /// Records from a format before 8 are about to be restored to these servers.
-    pub fn expect_restored(&mut self, cx: &mut Context, is_restored: impl Fn(&str) -> bool) {
+    pub fn expect_restored(&mut self, cx: &mut TxnContext, is_restored: impl Fn(&str) -> bool) {
         let is_in_doubt = |it: &Branch| it.is_recovered() && !planted!("commit-above-a-doubt");
         self.step_all(cx, is_in_doubt, |it, cx, _| it.close_servers(cx, &is_restored));
     }

@@ -31,11 +31,11 @@ use amalgam_wire::{
     record::{Forget, Milestone, Unforgotten},
 };
 
-use super::table::Table;
 use crate::{
     Placement, State, Time,
-    context::{Awaiting, Context},
+    context::{Awaiting, TxnContext},
     replica::Ticket,
+    txn::table::Table,
 };
 
 /// Milestones in one period of retention.
@@ -45,7 +45,7 @@ const CANVASS_HOSTS: u32 = 8;
 const CANVASS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct Forgetter {
+pub(crate) struct Forgetter {
     milestone_at: Option<Time>,
     /// When this run first opened, and the running time that its log had added up by then.
     opened_at: Time,
@@ -96,7 +96,7 @@ impl Canvass {
 
 impl Forgetter {
     /// Keeps to the rhythm of the last run, so that frequent restarts do not put it off for ever.
-    pub fn schedule(&mut self, cx: &Context) {
+    pub fn schedule(&mut self, cx: &TxnContext) {
         if self.milestone_at.is_some() {
             return;
         }
@@ -122,7 +122,7 @@ impl Forgetter {
         self.forces.is_empty() && self.confirmations.is_empty()
     }
 
-    pub fn flush(&mut self, cx: &mut Context, table: &Table) {
+    pub fn flush(&mut self, cx: &mut TxnContext, table: &Table) {
         if self.milestone_at.is_some_and(|at| at <= cx.now) {
             self.milestone_at = Some(cx.now + cx.config.outcome_retention / MILESTONES);
             write_milestone(cx, table, self.running(cx.now));
@@ -142,14 +142,14 @@ impl Forgetter {
     }
 
     /// Asks again those that have not answered, or else everybody about what is old enough.
-    fn start_canvasses(&mut self, cx: &mut Context, table: &Table) {
+    fn start_canvasses(&mut self, cx: &mut TxnContext, table: &Table) {
         let (running, retention) = (self.running(cx.now), cx.config.outcome_retention);
         let Self { canvasses, led_since, .. } = self;
         let is_old = |milestone: &&Milestone| running_at(milestone) + retention <= running;
         if let Some(old) = milestones(cx).iter().take_while(is_old).last() {
             canvasses.entry(None).or_insert(Canvass::new(old.below, cx.now));
         }
-        let estates = Vec::from_iter(cx.replicas.estates());
+        let estates = Vec::from_iter(cx.log.groups().estates());
         canvasses.retain(|estate, _| estate.is_none_or(|estate| estates.contains(&estate)));
         for estate in estates {
             if cx.now.since(*led_since.entry(estate).or_insert(cx.now)) >= retention {
@@ -167,7 +167,7 @@ impl Forgetter {
     /// log has a gap, it does not know all that it might be in doubt about.
     pub fn handle_may_forget(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         table: &Table,
         from: HostId,
         ask: MayForget,
@@ -175,26 +175,26 @@ impl Forgetter {
         let MayForget { below, estate } = ask;
         let birth = estate.filter(|_| !planted!("dissolve-in-doubt")).unwrap_or(from);
         let is_old = |txn: TxnId| txn.birth == birth && txn.stamp() < below;
-        if (!cx.replicas.own_ledger().has_gap() || planted!("forget-while-fencing"))
+        if (!cx.log.ledger().has_gap() || planted!("forget-while-fencing"))
             && (!table.iter().any(|branch| is_old(branch.txn())) || planted!("forget-early"))
         {
             let map = &cx.config.placement;
             let shut_outs = Some(map.shut_outs()).filter(|&count| count > 0);
             let answer = NoDoubts { below, estate, hosts: map.hosts(), shut_outs };
-            let term = cx.replicas.own_ledger().term();
-            self.forces.push(cx.replicas.force(), Consent { asker: from, answer, term });
+            let term = cx.log.term();
+            self.forces.push(cx.log.force(), Consent { asker: from, answer, term });
         }
     }
 
-    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+    pub fn handle_forced(&mut self, cx: &mut TxnContext, done: Ticket) {
         while let Some(answer) = self.forces.pop_done(done) {
-            self.confirmations.push(cx.replicas.confirm(), answer);
+            self.confirmations.push(cx.log.confirm(), answer);
         }
     }
 
-    pub fn handle_confirmed(&mut self, cx: &mut Context, done: Ticket) {
+    pub fn handle_confirmed(&mut self, cx: &mut TxnContext, done: Ticket) {
         while let Some(Consent { asker, answer, term }) = self.confirmations.pop_done(done) {
-            if term == cx.replicas.own_ledger().term() || planted!("consent-outlives-its-term") {
+            if term == cx.log.term() || planted!("consent-outlives-its-term") {
                 cx.send(asker, answer);
             }
         }
@@ -202,7 +202,7 @@ impl Forgetter {
 
     pub fn handle_no_doubts(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         table: &Table,
         from: HostId,
         answer: NoDoubts,
@@ -219,7 +219,7 @@ impl Forgetter {
     }
 
     /// Forgets, if every host of the present map has agreed.
-    fn conclude_canvass(&mut self, cx: &mut Context, table: &Table, estate: Option<HostId>) {
+    fn conclude_canvass(&mut self, cx: &mut TxnContext, table: &Table, estate: Option<HostId>) {
         let Some(canvass) = self.canvasses.get_mut(&estate) else { return };
         canvass.follow(&cx.config.placement);
         let is_unsettled = cx.config.placement.is_unsettled();
@@ -227,7 +227,7 @@ impl Forgetter {
             return;
         }
         if let Some(estate) = estate {
-            cx.replicas.dissolve(cx.now, estate, &mut cx.out);
+            cx.dissolve(estate);
             cx.out.count("dissolutions");
         } else {
             let below = canvass.below;
@@ -238,7 +238,7 @@ impl Forgetter {
         self.canvasses.remove(&estate);
     }
 
-    fn end_exceptions(&mut self, cx: &mut Context) {
+    fn end_exceptions(&mut self, cx: &mut TxnContext) {
         let (Forget { below, except }, map) = (self.forgotten(cx), &cx.config.placement);
         if except.is_some_and(|it| it.removed.iter().all(|&host| is_removed(map, host)))
             && !map.is_unsettled()
@@ -248,17 +248,17 @@ impl Forgetter {
     }
 
     /// The ledger may lag. An exception for what is forgotten already would turn a commit into an abort.
-    fn forgotten(&self, cx: &Context) -> Forget {
-        self.written.clone().unwrap_or_else(|| cx.replicas.own_ledger().decisions().forgotten())
+    fn forgotten(&self, cx: &TxnContext) -> Forget {
+        self.written.clone().unwrap_or_else(|| cx.log.ledger().decisions().forgotten())
     }
 
-    fn write(&mut self, cx: &mut Context, forget: Forget) {
-        cx.replicas.write(self.written.insert(forget).clone().into());
+    fn write(&mut self, cx: &mut TxnContext, forget: Forget) {
+        cx.log.append(self.written.insert(forget).clone());
     }
 }
 
 /// What must be kept for the unsettled hosts, just after all others have shown that they know of their removal.
-fn exceptions(cx: &Context, table: &Table, so_far: Forget) -> Unforgotten {
+fn exceptions(cx: &TxnContext, table: &Table, so_far: Forget) -> Unforgotten {
     let map = &cx.config.placement;
     let removed = Vec::from_iter((0..map.hosts()).filter(|&host| is_removed(map, host)));
     match so_far.except {
@@ -275,14 +275,14 @@ fn is_removed(map: &Placement, host: HostId) -> bool {
     map.state(host) == Some(State::Removed)
 }
 
-fn write_milestone(cx: &mut Context, table: &Table, running: Duration) {
+fn write_milestone(cx: &mut TxnContext, table: &Table, running: Duration) {
     let below = table.oldest_unfinished();
     // An idle host repeats its last milestone until that is old, or a restart would lose the time.
     let first = milestones(cx).iter().find(|it| it.below == below);
     let is_aging = first.is_some_and(|it| running < running_at(it) + cx.config.outcome_retention);
-    if is_aging || cx.replicas.own_ledger().decisions().last_mark() < below {
+    if is_aging || cx.log.ledger().decisions().last_mark() < below {
         let running_us = Some(running.as_micros().try_into().unwrap_or(u64::MAX));
-        cx.replicas.write(Milestone { below, at_us: cx.now.0, running_us }.into());
+        cx.log.append(Milestone { below, at_us: cx.now.0, running_us });
     }
 }
 
@@ -291,6 +291,6 @@ fn running_at(milestone: &Milestone) -> Duration {
     Duration::from_micros(milestone.running_us())
 }
 
-fn milestones(cx: &Context) -> &[Milestone] {
-    cx.replicas.own_ledger().decisions().milestones()
+fn milestones<'a>(cx: &'a TxnContext) -> &'a [Milestone] {
+    cx.log.ledger().decisions().milestones()
 }

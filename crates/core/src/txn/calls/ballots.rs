@@ -5,15 +5,17 @@ use std::collections::BTreeSet;
 use amalgam_wire::{HostId, Stamp, TxnId, Vote, peer::Ballot, record::Part};
 use prost::Message;
 
-use super::accounts::{Accounts, is_confirmed};
-use crate::Config;
+use crate::{
+    Config,
+    txn::calls::accounts::{Accounts, is_confirmed},
+};
 
 /// So much redo fits one decision.
 const REDO_BYTES_MAX: usize = 64 << 10;
 
 /// At most one of each host.
 #[derive(Default)]
-pub(super) struct Ballots(Vec<Ballot>);
+pub(crate) struct Ballots(Vec<Ballot>);
 
 impl Ballots {
     /// Keeps the later of two ballots of one branch. False if its host has had another branch, and lost that.
@@ -47,7 +49,7 @@ impl Ballots {
         std::mem::take(&mut self.0)
     }
 
-    /// At the root: whether every call that a branch has taken is [confirmed](super::accounts) by its caller.
+    /// At the root: whether every call that a branch has taken is [confirmed](crate::txn::calls::accounts) by its caller.
     pub fn are_accounted_for(&self, root: HostId, own: &Accounts) -> bool {
         let confirmed_by = |caller| match self.0.iter().find(|it| it.host == caller) {
             _ if caller == root => &own.confirmed[..],

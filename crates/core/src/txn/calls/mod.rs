@@ -1,5 +1,10 @@
 //! The calls that a branch has outstanding. Each starts or ends on this host, or both.
 
+pub mod accounts;
+pub mod ballots;
+mod lineage;
+pub mod tokens;
+
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
@@ -9,19 +14,23 @@ use std::{
 use amalgam_wire::{Abort, CallResult, HostId, Secret, Stamp, local::Returned, peer::Return};
 use bytes::Bytes;
 
-use super::{
-    lineage::Lineages,
-    tokens::{dated, is_same},
+use crate::{
+    Recipient, SessionId, Time,
+    context::TxnContext,
+    servers::ServerId,
+    txn::calls::{
+        lineage::Lineages,
+        tokens::{dated, is_same},
+    },
 };
-use crate::{Recipient, SessionId, Time, context::Context, servers::ServerId};
 
 #[derive(Clone, Copy)]
-pub(super) struct Call {
+pub(crate) struct Call {
     pub stamp: Stamp,
     pub caller: Caller,
     pub callee: Callee,
     pub since: Time,
-    /// To or from another host: the digest of the [calls that way](super::accounts), up to this one.
+    /// To or from another host: the digest of the [calls that way](crate::txn::calls::accounts), up to this one.
     pub digest: u32,
     /// For another host: its return has come, and waits for its proof.
     pub is_returning: bool,
@@ -30,7 +39,7 @@ pub(super) struct Call {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Caller {
+pub(crate) enum Caller {
     /// The owner, a server that is voting, or a server `within` a call that it is handling.
     Session {
         session: SessionId,
@@ -56,10 +65,10 @@ pub(super) enum Caller {
 }
 
 /// What a call brings to its server. A last call brings nothing.
-pub(super) type Payload = Option<Bytes>;
+pub(crate) type Payload = Option<Bytes>;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Callee {
+pub(crate) enum Callee {
     Server(ServerId),
     Peer(HostId),
     /// Whoever shows this secret first.
@@ -67,7 +76,7 @@ pub(super) enum Callee {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Presented {
+pub(crate) enum Presented {
     Never,
     Once,
     /// And the issuer has the bearer's response.
@@ -93,7 +102,7 @@ impl Caller {
     }
 
     /// Takes room for the answer on its way back, or gives the abort for its transaction.
-    pub fn reserve(self, cx: &mut Context, result: &CallResult) -> Result<(), Abort> {
+    pub fn reserve(self, cx: &mut TxnContext, result: &CallResult) -> Result<(), Abort> {
         let bytes = prost::Message::encoded_len(result);
         match self {
             Self::Session { session, .. } => cx.reserve(Recipient::Session(session), bytes),
@@ -103,17 +112,22 @@ impl Caller {
     }
 
     /// Fails the call at once. Another host does not learn from this that its handlers have stopped.
-    pub fn abort(self, cx: &mut Context, abort: Abort) {
+    pub fn abort(self, cx: &mut TxnContext, abort: Abort) {
         self.answer(cx, abort.into());
     }
 
     /// Answers without ballots or a proof. So another host may be sent only an abort this way.
-    pub fn answer(self, cx: &mut Context, result: CallResult) {
+    pub fn answer(self, cx: &mut TxnContext, result: CallResult) {
         self.answer_with_receipt(cx, result, None);
     }
 
     /// The same. Only an owner has a use for the receipt.
-    pub fn answer_with_receipt(self, cx: &mut Context, result: CallResult, receipt: Option<u64>) {
+    pub fn answer_with_receipt(
+        self,
+        cx: &mut TxnContext,
+        result: CallResult,
+        receipt: Option<u64>,
+    ) {
         match self {
             Self::Session { session, tag, .. } | Self::Confirmer { session, tag, .. } => {
                 cx.notify(session, Returned { tag, result, receipt })
@@ -129,7 +143,7 @@ impl Caller {
 
 /// One branch may have a hundred thousand, so no question about them looks through them all.
 #[derive(Default)]
-pub(super) struct Calls {
+pub(crate) struct Calls {
     by_sequence: BTreeMap<u64, Call>,
     index: BTreeSet<(Key, u64)>,
     /// How many each other host has to answer, in order of hosts. Every branch is asked for these again and again.

@@ -6,13 +6,13 @@ use amalgam_wire::{
 };
 use prost::Message;
 
-use crate::{Config, context::Context};
+use crate::{Config, context::TxnContext};
 
 /// The most redo that rides one vote. Ledgers hold it in memory.
 const REDO_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Default)]
-pub(super) struct Records {
+pub(crate) struct Records {
     /// The ledger will keep the transaction open until its end is logged.
     is_open: bool,
     /// A copy of the servers' records, while they are few enough to ride a vote.
@@ -75,21 +75,21 @@ impl Records {
     /// After this a restart finds the transaction in doubt, and keeps these servers closed until its end.
     pub fn log_prepared(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         txn: TxnId,
         closed: Vec<String>,
         name: Option<BallotName>,
     ) {
         self.is_open = true;
-        let ledger = cx.replicas.own_ledger();
+        let ledger = cx.log.ledger();
         let is_complete = !ledger.has_gap() || planted!("complete-in-a-gap");
         let complete_through = is_complete.then(|| ledger.ballots().last());
-        cx.replicas.write(Prepared { txn, closed, name, complete_through }.into());
+        cx.log.append(Prepared { txn, closed, name, complete_through });
     }
 
-    pub fn log_end(&mut self, cx: &mut Context, txn: TxnId, committed: bool) {
+    pub fn log_end(&mut self, cx: &mut TxnContext, txn: TxnId, committed: bool) {
         if std::mem::take(&mut self.is_open) {
-            cx.replicas.write(Ended { txn, committed }.into());
+            cx.log.append(Ended { txn, committed });
         }
     }
 }

@@ -8,16 +8,16 @@ use std::collections::VecDeque;
 
 use amalgam_wire::{Abort, TxnId};
 
-use super::{already_ended, call::Payload, not_open, owner::refuse};
 use crate::{
     SessionId, Time,
-    context::Context,
+    context::TxnContext,
     replica::Standing,
     servers::{Duty, ServerId},
+    txn::{already_ended, calls::Payload, coordinator::owner::refuse, not_open},
 };
 
 /// A call that is outstanding, and that its server has yet to hear of.
-pub(super) struct Invocation {
+pub(crate) struct Invocation {
     pub txn: TxnId,
     pub call: u64,
     pub server: ServerId,
@@ -28,27 +28,27 @@ pub(super) struct Invocation {
 
 impl Invocation {
     /// Its transaction has aborted, and only a bearer is still waiting.
-    pub fn give_up(self, cx: &mut Context) {
+    pub fn give_up(self, cx: &mut TxnContext) {
         if let Some((session, tag)) = self.bearer {
             refuse(cx, session, tag, already_ended());
         }
     }
 
-    fn must_wait(&self, cx: &Context) -> bool {
+    fn must_wait(&self, cx: &TxnContext) -> bool {
         let server = &cx.servers[self.server];
         let is_opening = server.is_closed() && server.duty != Duty::Standby
             || server.is_expected(cx.now, cx.config.patience);
-        cx.replicas.standing() != Standing::Open || is_opening
+        cx.log.standing() != Standing::Open || is_opening
     }
 }
 
 /// In the order in which they came, each with the time of that.
 #[derive(Default)]
-pub(super) struct HeldCalls(VecDeque<(Time, Invocation)>);
+pub(crate) struct HeldCalls(VecDeque<(Time, Invocation)>);
 
 impl HeldCalls {
     /// Gives the call back if it may be delivered at once, and otherwise holds it.
-    pub fn pass(&mut self, cx: &mut Context, invocation: Invocation) -> Option<Invocation> {
+    pub fn pass(&mut self, cx: &mut TxnContext, invocation: Invocation) -> Option<Invocation> {
         if !invocation.must_wait(cx) && self.0.iter().all(|(_, it)| it.server != invocation.server)
         {
             return Some(invocation);
@@ -59,7 +59,7 @@ impl HeldCalls {
     }
 
     /// Takes out those that wait no longer. Each may be delivered, or has the reason why not.
-    pub fn release(&mut self, cx: &Context) -> Vec<(Invocation, Option<Abort>)> {
+    pub fn release(&mut self, cx: &TxnContext) -> Vec<(Invocation, Option<Abort>)> {
         let mut released = Vec::new();
         for (since, invocation) in std::mem::take(&mut self.0) {
             if !invocation.must_wait(cx) {

@@ -8,10 +8,10 @@ use amalgam_wire::{
     peer::Ancestor,
 };
 
-use super::call::Caller;
+use crate::txn::calls::Caller;
 
 #[derive(Default)]
-pub(super) struct Lineages {
+pub(crate) struct Lineages {
     /// For each outstanding call that has any.
     by_call: BTreeMap<u64, Lineage>,
     /// What has come with the call that another host or a process is making just now.

@@ -1,7 +1,7 @@
 //! The questions that go with the [checks](crate::peers) of a turn, and the answer to a probe of calls.
 //!
 //! A pong shows only that a host is up, which it is again after a short cut or a restart. So a branch also
-//! [asks](super::inquiries) its birth group about the transaction, and a caller *probes* its old calls, as in
+//! [asks](crate::txn::recovery::inquiries) its birth group about the transaction, and a caller *probes* its old calls, as in
 //! Birrell and Nelson's RPC.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,17 +11,20 @@ use amalgam_wire::{
     peer::{Probe, ProbedCall},
 };
 
-use super::{
-    Manager,
-    call::{Callee, Caller},
-    not_open,
+use crate::{
+    context::TxnContext,
+    peers::Check,
+    txn::{
+        Manager,
+        calls::{Callee, Caller},
+        not_open,
+    },
 };
-use crate::{context::Context, peers::Check};
 
 const CALLS_PER_PROBE: usize = 4096;
 
 impl Manager {
-    pub(super) fn add_questions(&mut self, cx: &mut Context) {
+    pub(crate) fn add_questions(&mut self, cx: &mut TxnContext) {
         let mut probes: BTreeMap<HostId, Vec<ProbedCall>> = BTreeMap::new();
         let old = cx.peers.longest_interval() / 2;
         for branch in self.table.iter_mut() {
@@ -47,7 +50,7 @@ impl Manager {
 
     /// A link keeps its order: a probe arrives after its call, and the answer after any real return. So
     /// this fails no call that is merely slow.
-    pub(super) fn handle_probe(&mut self, cx: &mut Context, from: HostId, probe: Probe) {
+    pub(crate) fn handle_probe(&mut self, cx: &mut TxnContext, from: HostId, probe: Probe) {
         let can_prove = not_open(cx).is_none() && !self.log_hangs(cx);
         let returns = self.shared.proofs.returns_to(from).filter(|_| can_prove);
         let answered = BTreeSet::from_iter(returns);

@@ -12,7 +12,7 @@ use amalgam_wire::{
 use crc32c::crc32c_append;
 
 #[derive(Default)]
-pub(super) struct Accounts {
+pub(crate) struct Accounts {
     /// By caller.
     pub taken: Vec<CallChain>,
     /// The same, up to the last call that was for a server.
@@ -61,7 +61,7 @@ impl Accounts {
 }
 
 /// Whether a caller's confirmations include what a callee has taken from it.
-pub(super) fn is_confirmed(confirmed: &[CallChain], callee: HostId, taken: CallChain) -> bool {
+pub(crate) fn is_confirmed(confirmed: &[CallChain], callee: HostId, taken: CallChain) -> bool {
     confirmed.contains(&CallChain { host: callee, ..taken })
 }
 

@@ -2,20 +2,22 @@
 
 use amalgam_wire::{
     Abort, Lsn, Outcome, Reason, Stamp, Style, TxnId, Vote,
-    inspect::{self, Polling},
+    inspect::{
+        Polling, {self},
+    },
     local::{Bequeath, End, Interrupt, Prepare},
     record::{Part, RecordName, Voided},
 };
 
-use super::{call::Calls, untold::Untold};
 use crate::{
-    context::Context,
+    context::TxnContext,
     ledger::Open,
     servers::{ServerId, Servers},
+    txn::{calls::Calls, participant::untold::Untold},
 };
 
 #[derive(Default)]
-pub(super) struct Participants {
+pub(crate) struct Participants {
     list: Vec<Participant>,
     /// Of all the votes so far, also of those who have left.
     strongest: Option<Vote>,
@@ -60,7 +62,7 @@ enum Standing {
 
 /// What participants are told. With an undecided outcome, only that they may let go.
 #[derive(Clone, Copy)]
-pub(super) struct Ending {
+pub(crate) struct Ending {
     pub txn: TxnId,
     pub outcome: Outcome,
     pub reason: Option<Reason>,
@@ -89,7 +91,7 @@ impl Participants {
     }
 
     /// A server is called. If it takes part already, the new work voids its vote.
-    pub fn enlist(&mut self, cx: &Context, id: ServerId, call: Stamp) {
+    pub fn enlist(&mut self, cx: &TxnContext, id: ServerId, call: Stamp) {
         let server = &cx.servers[id];
         let is_store = server.coordinator_log && server.can_interrupt && cx.config.coordinator_log;
         self.is_any_plain |= server.style == Style::TwoPhase && !is_store;
@@ -159,7 +161,7 @@ impl Participants {
     }
 
     /// Has each vote on its new work, by its offer or by asking it. Readers and immediate servers let go.
-    pub fn ask(&mut self, cx: &mut Context, ending: Ending, calls: &Calls) {
+    pub fn ask(&mut self, cx: &mut TxnContext, ending: Ending, calls: &Calls) {
         self.list.retain_mut(|it| {
             let session = cx.servers[it.server].ready().filter(|_| !calls.is_calling(it.server));
             match (it.style, it.standing, session) {
@@ -173,7 +175,7 @@ impl Participants {
                     it.standing = Standing::Asked;
                     let prepare =
                         Prepare { txn: ending.txn, keep_locks: it.bequeaths.then_some(true) };
-                    cx.servers.notify(it.server, prepare, &mut cx.out);
+                    cx.servers.notify(it.server, prepare, cx.out);
                 }
                 _ => {}
             }
@@ -182,7 +184,7 @@ impl Participants {
     }
 
     /// A server that was asked agrees. If it only read, it has let go, unless it has an heir.
-    pub fn take_vote(&mut self, cx: &mut Context, ending: Ending, server: ServerId, vote: Vote) {
+    pub fn take_vote(&mut self, cx: &mut TxnContext, ending: Ending, server: ServerId, vote: Vote) {
         let Some(voter) = self.find(server) else { return };
         let vote = voter.strength(vote);
         match (voter.standing, vote) {
@@ -199,7 +201,7 @@ impl Participants {
     }
 
     /// Tells them that the transaction is over, except perhaps for the delayed ones.
-    pub fn tell(&mut self, cx: &mut Context, ending: Ending, keeps_delayed: bool) {
+    pub fn tell(&mut self, cx: &mut TxnContext, ending: Ending, keeps_delayed: bool) {
         let is_told = |it: &mut Participant| !(keeps_delayed && it.style == Style::Delayed);
         self.list.extract_if(.., is_told).for_each(|it| it.tell(cx, ending));
     }
@@ -208,7 +210,7 @@ impl Participants {
     /// instead, and so lets go. True if any did.
     pub fn interrupt(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         untold: &mut Untold,
         ending: Ending,
         calls: &Calls,
@@ -219,13 +221,13 @@ impl Participants {
                 return true;
             }
             if it.can_interrupt {
-                cx.servers.notify(it.server, Interrupt { txn: ending.txn }, &mut cx.out);
+                cx.servers.notify(it.server, Interrupt { txn: ending.txn }, cx.out);
                 return true;
             }
             if it.last_lsn.is_some() {
                 // The branch may be bound by an earlier ballot, in which this server has no part.
                 let server = cx.servers[it.server].name.clone();
-                cx.replicas.write(Voided { txn: ending.txn, server, from: 0 }.into());
+                cx.log.append(Voided { txn: ending.txn, server, from: 0 });
             }
             it.hold_if_prepared_outside(cx, untold, ending.txn, false);
             it.tell(cx, ending);
@@ -234,10 +236,10 @@ impl Participants {
         self.list.len() < before
     }
 
-    /// For an abort that the birth group has not confirmed: see [`super::untold`].
+    /// For an abort that the birth group has not confirmed: see [`crate::txn::participant::untold`].
     pub fn hold_those_prepared_outside(
         &self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         untold: &mut Untold,
         txn: TxnId,
         is_late: bool,
@@ -257,7 +259,7 @@ impl Participants {
 
     /// Takes back the work that came after a ballot which has committed. Only a caller that was rolled back leaves
     /// such work. A server that has both kinds must start again from its records.
-    pub fn undo_after(&mut self, cx: &mut Context, part: &Part) {
+    pub fn undo_after(&mut self, cx: &mut TxnContext, part: &Part) {
         let txn = part.txn;
         self.list.retain(|it| {
             let server = cx.servers[it.server].name.clone();
@@ -267,9 +269,8 @@ impl Participants {
                 return true;
             }
             cx.out.count("stray_work_undone");
-            cx.replicas.write(
-                Voided { txn, server, from: counted.map_or(0, |lsn| lsn.saturating_add(1)) }.into(),
-            );
+            cx.log.append(
+                Voided { txn, server, from: counted.map_or(0, |lsn| lsn.saturating_add(1)) });
             if counted.is_some() {
                 let why = "a host that was rolled back has left work here that must be undone, so start again";
                 cx.servers.evict(cx.now, it.server, why);
@@ -288,7 +289,7 @@ impl Participants {
     }
 
     /// The participants of the next transaction in a chain. Their locks are not in its records.
-    pub fn bequeath(&mut self, cx: &Context) -> Result<Self, Abort> {
+    pub fn bequeath(&mut self, cx: &TxnContext) -> Result<Self, Abort> {
         let mut heirs = Self::default();
         for voter in self.list.iter_mut().filter(|it| it.style == Style::TwoPhase) {
             let server = &cx.servers[voter.server];
@@ -306,23 +307,23 @@ impl Participants {
 
     /// The server has died while its vote stands. The transaction may go on taking locks
     /// elsewhere, so nobody may have those that the server would not take again.
-    pub fn close_if_unlogged(&mut self, cx: &mut Context, server: ServerId) {
+    pub fn close_if_unlogged(&mut self, cx: &mut TxnContext, server: ServerId) {
         if let Some(lost) = self.find(server).filter(|it| !it.locks_are_logged) {
             cx.out.count("servers_kept_closed");
-            lost.close(&mut cx.servers);
+            lost.close(cx.servers);
         }
     }
 
     /// Closes the servers that have written and are among the wanted, and returns their names.
     pub fn close_writers(
         &mut self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         is_wanted: impl Fn(&str) -> bool,
     ) -> Vec<String> {
         let mut names = Vec::new();
         for writer in self.list.iter_mut().filter(|it| it.last_lsn.is_some()) {
             if is_wanted(&cx.servers[writer.server].name) {
-                writer.close(&mut cx.servers);
+                writer.close(cx.servers);
                 names.push(cx.servers[writer.server].name.clone());
             }
         }
@@ -465,7 +466,7 @@ impl Participant {
     /// One that is working may have prepared too: its offer may be on its way, or a call have voided its vote.
     fn hold_if_prepared_outside(
         &self,
-        cx: &mut Context,
+        cx: &mut TxnContext,
         untold: &mut Untold,
         txn: TxnId,
         is_late: bool,
@@ -497,15 +498,13 @@ impl Participant {
         }
     }
 
-    fn tell(&self, cx: &mut Context, Ending { txn, outcome, reason, heir }: Ending) {
+    fn tell(&self, cx: &mut TxnContext, Ending { txn, outcome, reason, heir }: Ending) {
         let committed = outcome == Outcome::Committed && !self.has_only_read();
         match heir.filter(|_| self.bequeaths) {
-            Some(heir) => {
-                cx.servers.notify(self.server, Bequeath { txn, committed, heir }, &mut cx.out)
-            }
+            Some(heir) => cx.servers.notify(self.server, Bequeath { txn, committed, heir }, cx.out),
             None => {
                 let end = End { txn, committed, reason: reason.map(Into::into) };
-                cx.servers.tell(cx.now, self.server, end, &mut cx.out);
+                cx.servers.tell(cx.now, self.server, end, cx.out);
             }
         }
         if self.is_closed {

@@ -4,13 +4,19 @@
 //! take back its undoing. In the history that the rollback erased, that work may have committed. So such a server
 //! hears nothing until this host has forced the abort, which no second history can, or the birth group confirms it.
 
-use amalgam_wire::{TxnId, record::Pledge};
+use amalgam_wire::TxnId;
 
-use super::inquiries::{Inquiries, OVERDUE};
-use crate::{Time, context::Context, peers::Urgency, replica::Ticket, servers::ServerId};
+use crate::{
+    Time,
+    context::TxnContext,
+    peers::Urgency,
+    replica::Ticket,
+    servers::ServerId,
+    txn::recovery::inquiries::{Inquiries, OVERDUE},
+};
 
 #[derive(Default)]
-pub(super) struct Untold {
+pub(crate) struct Untold {
     aborts: Vec<Waiting>,
 }
 
@@ -22,38 +28,38 @@ struct Waiting {
 }
 
 impl Waiting {
-    fn needs_guardians(&self, cx: &Context) -> bool {
+    fn needs_guardians(&self, cx: &TxnContext) -> bool {
         cx.now.since(self.since) >= cx.config.patience
     }
 }
 
 impl Untold {
     /// Holds back the abort, and all new work for the server.
-    pub fn hold(&mut self, cx: &mut Context, txn: TxnId, server: ServerId) {
+    pub fn hold(&mut self, cx: &mut TxnContext, txn: TxnId, server: ServerId) {
         cx.servers.pause(server, txn);
-        cx.replicas.write(Pledge { checksum: super::digest_of("abort", txn) }.into());
-        self.aborts.push(Waiting { txn, server, force: cx.replicas.force(), since: cx.now });
+        cx.log.pledge(crate::txn::digest_of("abort", txn));
+        self.aborts.push(Waiting { txn, server, force: cx.log.force(), since: cx.now });
     }
 
-    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+    pub fn handle_forced(&mut self, cx: &mut TxnContext, done: Ticket) {
         self.release(cx, |it| it.force <= done);
     }
 
     /// The birth group says that the transaction has aborted.
-    pub fn handle_aborted(&mut self, cx: &mut Context, txn: TxnId) {
+    pub fn handle_aborted(&mut self, cx: &mut TxnContext, txn: TxnId) {
         self.release(cx, |it| it.txn == txn);
     }
 
     /// A host that cannot force still owes its servers the end, if it can reach the birth group.
-    pub fn watch(&self, cx: &mut Context) {
+    pub fn watch(&self, cx: &mut TxnContext) {
         for it in &self.aborts {
-            for host in cx.who_answers_for(it.txn.birth, it.needs_guardians(cx)) {
+            for host in cx.log.groups().who_answers_for(it.txn.birth, it.needs_guardians(cx)) {
                 cx.peers.watch(cx.now, host, it.since, Urgency::Pressing);
             }
         }
     }
 
-    pub fn add_inquiries(&self, cx: &Context, inquiries: &mut Inquiries) {
+    pub fn add_inquiries(&self, cx: &TxnContext, inquiries: &mut Inquiries) {
         for it in self.aborts.iter().filter(|it| cx.now.since(it.since) >= OVERDUE) {
             inquiries.add_to_checks(cx, it.txn, it.needs_guardians(cx), true);
         }
@@ -63,9 +69,9 @@ impl Untold {
         self.aborts.is_empty()
     }
 
-    fn release(&mut self, cx: &mut Context, is_due: impl Fn(&mut Waiting) -> bool) {
+    fn release(&mut self, cx: &mut TxnContext, is_due: impl Fn(&mut Waiting) -> bool) {
         self.aborts
             .extract_if(.., is_due)
-            .for_each(|it| cx.servers.resume(it.server, it.txn, &mut cx.out));
+            .for_each(|it| cx.servers.resume(it.server, it.txn, cx.out));
     }
 }

@@ -1,26 +1,31 @@
 //! What the parts of one host share.
 
+mod groups;
+mod txn_context;
+mod txn_log;
+
 use std::collections::VecDeque;
 
-use amalgam_wire::{
-    Abort, HostId, Reason,
-    local::{Notice, Refused},
-    peer::Message,
-};
+use amalgam_wire::{HostId, local::Notice, peer::Message};
 use rustc_hash::FxHashMap;
 
+use self::groups::Groups;
+pub(crate) use self::{
+    txn_context::TxnContext,
+    txn_log::{LogHealth, UNLOGGED_BYTES_MAX},
+};
 use crate::{
-    Config, Outbox, Recipient, SessionId, Time,
+    Config, Outbox, SessionId, Time,
     comparison::Comparison,
     news::Newsfeed,
     observer::Observer,
     overload::{MarkTable, Strain},
     peers::Peers,
     replica::{Replicas, Ticket},
-    servers::{ServerId, Servers, User},
+    servers::Servers,
 };
 
-/// Passed to every handler, as `cx`.
+/// Passed to every handler, as `cx`. Those of transactions get only a [`TxnContext`].
 pub(crate) struct Context {
     pub now: Time,
     pub config: Config,
@@ -40,34 +45,24 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// The share of it that the transaction manager may touch.
+    pub fn for_txns(&mut self) -> TxnContext<'_> {
+        TxnContext::new(self)
+    }
+
     /// Sends to any host, this one included.
     pub fn send(&mut self, to: HostId, message: impl Into<Message>) {
-        let mut message = message.into();
-        if to == self.config.host {
-            self.loopback.push_back(message);
-        } else {
-            message.news_mut().into_iter().for_each(|it| *it = Some(self.news.update_for(to)));
-            self.comparison.introduce(to, &message, &self.replicas, &mut self.out);
-            self.out.send(to, message);
-        }
+        self.for_txns().send(to, message);
     }
 
-    /// Whom to ask about a group: its ward, and if `widely`, its guardians too.
+    /// See [`Groups::who_answers_for`].
     pub fn who_answers_for(&self, group: HostId, widely: bool) -> Vec<HostId> {
-        [if widely { self.replicas.guardians(group) } else { &[] }, &[self.who_leads(group)]]
-            .concat()
+        Groups::new(self.config.host, &self.replicas).who_answers_for(group, widely)
     }
 
-    /// The group's ward. But anybody who knows that a group is dissolved can answer for it.
-    pub fn who_leads(&self, group: HostId) -> HostId {
-        if self.replicas.is_dissolved(group) { self.config.host } else { group }
-    }
-
-    /// Whoever asks about a group may know only members that have left, or few that remain.
+    /// See [`TxnContext::share_roster`].
     pub fn share_roster(&mut self, asker: HostId, group: HostId) {
-        if asker != self.config.host && group != self.config.host {
-            self.replicas.compare_epochs(asker, group, 0, &mut self.out);
-        }
+        self.for_txns().share_roster(asker, group);
     }
 
     /// See [`Replicas::is_reopening`].
@@ -83,34 +78,8 @@ impl Context {
         self.out.notify(session, notice);
     }
 
-    /// Takes room for a call or a reply, or gives the abort for its transaction.
-    pub fn reserve(&mut self, recipient: Recipient, payload_bytes: usize) -> Result<(), Abort> {
-        if self.out.reserve(recipient, payload_bytes) {
-            return Ok(());
-        }
-        self.out.count("pushed_back");
-        Err(recipient.overload(self.config.host))
-    }
-
-    /// The same, for a call that is about to reach a server.
-    pub fn reserve_call(
-        &mut self,
-        id: ServerId,
-        user: User,
-        payload_bytes: usize,
-    ) -> Result<(), Abort> {
-        let server = &self.servers[id];
-        if !server.has_room_for(user, payload_bytes) {
-            self.out.count("pushed_back");
-            let (name, host) = (&server.name, self.config.host);
-            let detail = format!("{name:?} on host {host} has too many calls to answer");
-            return Err(Abort::new(Reason::Overload, detail));
-        }
-        server.ready().map_or(Ok(()), |it| self.reserve(Recipient::Session(it), payload_bytes))
-    }
-
     pub fn refuse(&mut self, session: SessionId, tag: u64, why: impl Into<String>) {
-        self.notify(session, Refused { tag, why: why.into() });
+        self.for_txns().refuse(session, tag, why);
     }
 }
 

@@ -1,0 +1,3 @@
+//! What only the root of a transaction does.
+
+pub mod owner;
