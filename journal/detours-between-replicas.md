@@ -12,6 +12,9 @@ On real processes a commit [stayed undecided](bugs/leader-that-cannot-force-keep
 | Do that only while a quorum is lacking | In the sketch the same faults left commits undecided for 0.2 s. But a full network makes followers silent too, and the copies then kept it full: 48 simulated hosts committed nothing from 12 to 18 s after a cut had ended, where 540 commits are demanded. The sketch had not been run under load |
 | **Send only a poll that way, and all else only if its answer beats the direct one** | That test passes. Two hops seldom beat one that is merely slow. No term ends, and nothing aborts |
 
+On twelve real hosts at 30 transactions a second, with `--fault cut_link@3s+15s:0,4 --fault cut_link@3s+15s:0,5 --fault slow_disk@3s+15s:1/14s`, the slowest commit call took 14.6 and 14.5 s before, and 0.20 and 0.56 s after.
+Those were alternating runs of debug builds on four cores of a busy machine. Transactions that need a cut link, or the hung host, still wait for the fault's end.
+
 ## The rules
 - A leader polls by a detour a follower that has left three polls unanswered, which takes 200 ms, if it lacks a quorum for an entry or a poll, or if that follower probes it. Each further retry takes the next member that answers.
 - It counts unanswered polls, and not silence. Behind a one-way cut a follower keeps probing, and so is never silent.
