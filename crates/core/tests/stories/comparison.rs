@@ -7,6 +7,7 @@ use amalgam_core::{Input, Placement, log::MemoryStorage};
 use amalgam_wire::{
     HostId, Outcome, Reason, Vote, local,
     peer::{Message, RollCallStep},
+    replica::Body,
 };
 
 use crate::stage::Stage;
@@ -489,4 +490,43 @@ fn a_store_opens_soon_although_its_birth_host_has_no_link_to_a_third() {
     stage.pass_ms(900);
     assert!(stage.attached(store).is_some(), "{}", stage.status(0).standing);
     assert_eq!(stage.counter(4, "gaps_closed_by_fence"), 1);
+}
+
+/// To the host that looks much as if former members had elected it, for which it would stop.
+#[test]
+fn a_host_runs_on_whose_guardians_change_members_while_it_compares_its_log() {
+    change_members_behind_a_comparing_host(true);
+}
+
+// Known issue: journal/bugs/comparing-host-that-misses-a-move-stops.md
+#[test]
+#[should_panic(expected = "host 0 stopped")]
+fn a_comparing_host_runs_on_although_it_has_missed_the_end_of_its_epoch() {
+    change_members_behind_a_comparing_host(false);
+}
+
+fn change_members_behind_a_comparing_host(gets_entries: bool) {
+    let mut stage = Stage::new(12);
+    commit(&mut stage, &[0, 4]);
+    [8, 9].into_iter().for_each(|host| stage.crash(host));
+    stage.lose_power(LOW);
+    stage.pass_ms(100);
+    stage.lose(|from, to, _| from == 0 || to == 0);
+    stage.input(1, Input::Message(4, amalgam_wire::peer::Suspect { host: 0 }.into()));
+    stage.pass_ms(500);
+    let now = stage.now;
+    stage.host(1).move_guardian(now, 0, 3, Some(5)).unwrap();
+    stage.pass_ms(500);
+    assert_eq!(stage.host(1).replicas().epoch(0), 1);
+    // It has yet to hear that the last entries are committed.
+    stage.lost.retain(|(_, _, it)| match it {
+        Message::Replica(it) if it.group == 0 => match &it.body {
+            Some(Body::Append(append)) => gets_entries && !append.entries.is_empty(),
+            body => matches!(body, Some(Body::Roster(_))),
+        },
+        _ => false,
+    });
+    stage.deliver_lost();
+    stage.pass_ms(3000);
+    assert!(stage.status(0).open);
 }

@@ -260,12 +260,13 @@ impl Replicas {
         // A handover waits until a majority has every record, and a reopening until all survivors have.
         let is_held_elsewhere = excess.is_none() && (!is_left_out || !roster.survivors.is_empty())
             || replica.is_blank();
-        // It was elected by former members, and has served nothing yet.
+        // It may have been elected by former members, and has served nothing yet.
         let has_led_revival = at == OWN
             && self.writer.has_opened()
             && self.objection == Some(Standing::Comparing)
             && self.writer.settled() == 0
-            && replica.store.applied < roster.after;
+            && replica.store.applied < roster.after
+            && !(roster.epoch == old.epoch + 1 && replica.leads_up_to(roster));
         if at == OWN && !is_member {
             out.push(Output::Stop(Fatal::Removed));
         } else if !is_member && is_held_elsewhere {

@@ -40,13 +40,18 @@ fn ticket_in(roster: &Roster, seat: Seat) -> u64 {
 }
 
 impl Group {
+    /// Whether its log has the entry with which the epoch before that roster's ended, and so all that came before it.
+    pub fn leads_up_to(&self, roster: &Roster) -> bool {
+        self.node.has(roster.after)
+            && !self.node.forks_from(Point { position: roster.after, checksum: roster.checksum })
+    }
+
     /// Takes its seat in a later roster. `incarnation` is the host's own, if it has one to go by.
     pub fn enter(&mut self, roster: Roster, incarnation: Option<u64>, turn: &mut Turn) {
         let is_next = roster.epoch == self.roster().epoch + 1;
         // After a handover, a position may name one entry in this epoch and another in the next.
         if is_next
-            && self.node.has(roster.after)
-            && !self.node.forks_from(Point { position: roster.after, checksum: roster.checksum })
+            && self.leads_up_to(&roster)
             && let Err(fatal) = self.store.apply(roster.after.index)
         {
             return turn.out.push(Output::Stop(fatal));
