@@ -9,6 +9,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | --- | --- | --- |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
+|  | [A host that is cut off during its roll call stops without need if its guardians change members meanwhile](comparing-host-that-misses-a-move-stops.md) | open |
 |  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [With four replicas, the log of a dead host replaces no guardian that dies later](dead-ward-and-dead-guardian.md) | open |
@@ -16,6 +17,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A service whose disk is full is restarted at doubling intervals for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
+|  | [A log that has met its disk's limit keeps more files at rest than one that never has](idle-log-keeps-the-spares-of-a-shortage.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
 |  | [Through a Java pool, a row in a MariaDB table without XA outlives its abort if the pool could not see that table](java-engine-check-misses-some-tables.md) | open |
 |  | [A Java pool may serve an unfinished load into another MariaDB server](java-load-into-another-server-may-pass.md) | open |
@@ -596,6 +598,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Before Linux 6.16, a client could freeze its daemon by passing it a socket that lingers](passed-socket-freezes-the-daemon.md) | fixed |
 |  | [A reader that passed a convoy made its lock count as busy](passing-reader-counted-as-a-handover.md) | fixed |
 | H7 | [A paused server kept a cycle standing in which it had no part](paused-bystander.md) | fixed |
+|  | [A host that was paused during its roll call stopped, because its guardians had changed members meanwhile](paused-host-took-a-move-for-a-revival.md) | fixed |
 |  | [A relay that was paused delivers the rest of its old batch after its successor has delivered later events.](paused-relay-delivers-beside-its-successor.md) | fixed |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](paused-server-without-room.md) | fixed |
 |  | [A sweep whose host had been paused aborted transactions as overload for waits that might be long gone](paused-sweep-turned-stale-waiters-away.md) | fixed |

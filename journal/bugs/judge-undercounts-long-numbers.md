@@ -14,8 +14,8 @@ But the judge counted two bytes for each number in a ledger's news. Since terms 
 That shows only where the reserve is held in files, as after a shortage. The log is right to keep them, since others could take that room.
 
 ## The fix
-On a disk with a quota the judge counts the numbers' true lengths. The quotas, and the limit for all other disks, are as they were.
+On a disk with a quota the judge counts the numbers' true lengths. The quotas, and the limit for all other disks, are as they were. That allowance now covers [only spare files](idle-log-keeps-the-spares-of-a-shortage.md).
 
 ## Tests
 The seed passes. `a_log_gives_back_the_spares_of_a_shortage_once_it_has_room_and_goes_on` shows that those files do not stay for ever. It needed no fix.
-Seed 2077 failed with the same words at d64862be, with 1.2 MB that were still being cleaned. That was not traced, and it may pass now only because other changes have shifted it.
+Seed 2077 failed with the same words at d64862be, with 1.2 MB that were still being cleaned. That was not traced, but [its twin's failure](released-files-go-one-at-a-time.md) later was.

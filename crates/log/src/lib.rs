@@ -452,6 +452,11 @@ impl SharedLog {
                 && self.segments.room_in_files_after(self.open.end()) < needed
     }
 
+    /// The size of the spare files that it has only because it was short of room.
+    pub fn surplus_spare_bytes(&self) -> u64 {
+        self.segments.surplus_spares(self.head()) * u64::from(self.segments.segment_bytes())
+    }
+
     /// Whether more than so many bytes of the reserve are used.
     pub fn is_into_reserve(&self, bytes: usize) -> bool {
         self.room_after(self.open.end()).saturating_add(bytes as u64) < self.reserve_bytes

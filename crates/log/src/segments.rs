@@ -81,6 +81,11 @@ impl Segments {
         self.end() > head + 1
     }
 
+    /// How many spares there are beyond the most that it keeps by choice.
+    pub fn surplus_spares(&self, head: u64) -> u64 {
+        self.end().saturating_sub(head + 1 + SPARES_MAX)
+    }
+
     pub fn segment_bytes(&self) -> u32 {
         self.segment_bytes
     }

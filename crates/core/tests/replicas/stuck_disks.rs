@@ -260,6 +260,25 @@ fn a_log_gives_back_the_spares_of_a_shortage_once_it_has_room_and_goes_on() {
     assert!(was_short <= never_short + 4, "it keeps {was_short} segments, not {never_short}");
 }
 
+// Known issue: journal/bugs/idle-log-keeps-the-spares-of-a-shortage.md
+#[test]
+#[should_panic(expected = "it keeps further spares")]
+fn a_log_that_has_met_its_quota_keeps_no_more_at_rest_than_one_that_never_has() {
+    for segments in [None, Some(70)] {
+        let mut world = with_a_long_ledger(8);
+        let storage = &mut world.processes.get_mut(&world.runs[3]).unwrap().storage;
+        storage.set_capacity(segments.map(|it| it * u64::from(SHORT_SEGMENT_BYTES)));
+        for lsn in 0..300 {
+            world.force_record(record("busy", lsn));
+            world.force_record(Tail { server: "busy".into(), lsn, kept_bytes: 0 });
+        }
+        world.pass(ms(30_000));
+        let bytes = world.process(3).replicas.surplus_spare_bytes();
+        assert!(bytes == 0 || segments.is_some());
+        assert_eq!(bytes, 0, "it keeps further spares");
+    }
+}
+
 #[test]
 fn saves_fill_only_a_few_segments_a_second() {
     let mut world = with_a_long_ledger(8);

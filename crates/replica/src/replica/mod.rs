@@ -298,6 +298,11 @@ impl Replicas {
         Some(disk.capacity_bytes?.saturating_sub(disk.log.footprint(records) + overhead))
     }
 
+    /// The size of the spare files in which the log keeps its reserve after a shortage.
+    pub fn surplus_spare_bytes(&self) -> u64 {
+        self.shared.disk.log.surplus_spare_bytes()
+    }
+
     /// The disk hangs or is full, and has taken all the entries that it can.
     pub fn is_blocked(&self, now: Time) -> bool {
         self.shared.disk.is_blocked(now)
