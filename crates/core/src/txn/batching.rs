@@ -12,20 +12,14 @@ use std::time::Duration;
 
 use amalgam_wire::TxnId;
 
-use super::table::Table;
+use super::{proofs::is_congested, table::Table};
 use crate::{Time, context::TxnContext};
 
 /// The wait is at most so many times [`crate::Config::force_pace`].
 const PACES_MAX: u32 = 4;
 
-/// A host is congested if its round trips take this much longer than the quickest, on average.
-const QUEUEING_MAX: Duration = Duration::from_millis(2);
-/// Its entries are then as far apart as that delay, up to this.
+/// A congested host's entries are as far apart as its packets are delayed, up to this.
 const SPACING_MAX: Duration = Duration::from_millis(8);
-
-pub(super) fn is_congested(cx: &TxnContext) -> bool {
-    cx.strain.queueing > QUEUEING_MAX
-}
 
 #[derive(Default)]
 pub(super) struct Batching {

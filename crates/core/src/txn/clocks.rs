@@ -21,7 +21,7 @@ const TRIES_MIN: u32 = 16;
 const PERIOD_MIN: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct Clocks(FxHashMap<HostId, Clock>);
+pub(crate) struct Clocks(FxHashMap<HostId, Clock>);
 
 struct Clock {
     /// In another term its daemon may have started again, with another clock.

@@ -16,7 +16,7 @@ const KEPT_FOR: Duration = Duration::from_secs(2);
 const KEPT_MAX: usize = 1 << 16;
 
 #[derive(Default)]
-pub(super) struct Left {
+pub(crate) struct Left {
     txns: FxHashMap<TxnId, Abort>,
     oldest_first: VecDeque<(Time, TxnId)>,
 }

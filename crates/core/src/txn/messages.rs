@@ -10,12 +10,11 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use super::{
-    Intake, Manager, already_ended,
+    Intake, Manager,
     branch::{Branch, Target},
     calls::Caller,
-    digest_of, lost_its_part,
-    proofs::Basis,
-    unknown_cause,
+    causes::{already_ended, lost_its_part, unknown_cause},
+    proofs::{Basis, digest_of},
 };
 use crate::context::TxnContext;
 
@@ -297,7 +296,7 @@ impl Manager {
     /// Prepare for it is news of that commit, and no server meets it before it has passed the locks on.
     /// Fails if this host was rolled back to before it had forced its vote.
     fn commit_previous(&mut self, cx: &mut TxnContext, txn: TxnId) -> Result<(), Abort> {
-        if let Some(previous) = self.table.get(txn).and_then(Branch::previous)
+        if let Some(previous) = self.table.get(txn).and_then(|it| it.chain.previous())
             && !planted!("heir-before-bequest")
         {
             self.step(cx, previous, |it, cx, _| it.commit_for_heir(cx));

@@ -6,55 +6,56 @@
 //! 3. The root forces one decision, which names the ballots and holds their redo. Then all locks go.
 //!
 //! So a stage of calls takes one and a half round trips, and the commit one round trip and one force. A machine
-//! that is rolled back can get no return proved, and the [`accounts`] show a call that it has forgotten. If the
+//! that is rolled back can get no return proved, and the [accounts](calls::accounts) show a call that it has forgotten. If the
 //! replicas lose their memory, [`crate::fencing`] gets the redo back. [`crate::news`] stops a transaction that has
 //! lost a lock.
 //!
-//! The [`Manager`] only finds the branch that a local [request](requests) or a peer's [message](messages) is for,
-//! and takes care of [`recovery`]. A branch is made of parts that each own their state: its [`call`]s, its
-//! [`participants`], the [`ballots`] that it has received, its log [`records`], and at the root its [`owner`].
+//! The [`Manager`] only finds the branch that a local [request](requests) or a peer's [message](messages) is for. A
+//! branch is made of parts that each own their state, and that never call the branch:
 //!
-//! A branch that misses its outcome makes [`inquiries`], and old outcomes are [forgotten](forget). Other transports
-//! carry calls as [`tokens`]. Nothing here knows of load or contention.
+//! | part | owns | may touch |
+//! | --- | --- | --- |
+//! | [`calls`] | outstanding calls, tokens, the tree of hosts and its ballots | other hosts |
+//! | [`participant`] | this host's servers, their records and its votes | servers, the log |
+//! | [`coordinator`] | at the root: the decision, and the owner | the log, the owner |
+//! | [`recovery`] | inquiries about missing outcomes, and the forgetting of old ones | the log, other groups |
+//!
+//! All of them see the host through a [`TxnContext`]. They pass the signs of load on, and only [`batching`] and
+//! [`proofs`] change what is sent because of congestion.
 
 mod batching;
 mod branch;
 mod calls;
+mod causes;
+mod chain;
 mod clocks;
 mod coordinator;
 mod left;
 mod messages;
+mod observed;
 mod participant;
 mod proofs;
 mod recovery;
 mod requests;
+mod shared;
+mod stop;
 mod table;
+mod withheld;
 
-use std::{
-    collections::VecDeque,
-    hash::{BuildHasher, Hash},
-    time::Duration,
-};
+use std::time::Duration;
 
 use amalgam_wire::{Abort, HostId, Reason, Stamp, TxnId, peer::Proof, record::NewsRow};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-pub(crate) use self::table::Table;
 use self::{
-    batching::Batching,
-    branch::Branch,
-    calls::tokens::Bearers,
-    clocks::Clocks,
-    coordinator::owner::Owner,
-    left::Left,
-    participant::{held::HeldCalls, untold::Untold},
-    proofs::Proofs,
-    recovery::{forget::Forgetter, inquiries::Inquiries},
+    batching::Batching, branch::Branch, calls::tokens::Bearers, causes::not_open,
+    coordinator::owner::Owner, recovery::forget::Forgetter, shared::Shared,
 };
+pub(crate) use self::{shared::Event, table::Table};
 use crate::{
     SessionId, Time,
     context::{LogHealth, TxnContext},
-    replica::{Standing, Ticket},
+    replica::Ticket,
 };
 
 /// A host's own row of the news is compacted when it lists more ranges than this.
@@ -80,16 +81,6 @@ pub enum Intake {
     All,
 }
 
-/// What the manager tells the rest of the host.
-pub(crate) enum Event {
-    /// A root has ended after a long time, with this last owner.
-    Slow(Box<amalgam_wire::inspect::Slow>, Option<SessionId>),
-    /// A transaction that was born here has aborted. Its locks may go a little later.
-    Aborted { txn: TxnId, age: u64, abort: Abort },
-    /// A branch has ended here: with an abort, or else it committed or had only read.
-    Ended { txn: TxnId, age: u64, abort: Option<Abort> },
-}
-
 #[derive(Default)]
 pub(crate) struct Manager {
     table: Table,
@@ -110,38 +101,6 @@ pub(crate) struct Manager {
     watch_settled_at: Time,
     /// How many batches were forced when the log was first seen to wait for the next, and when that was.
     unforced_since: Option<(u64, Time)>,
-}
-
-/// What all the branches of a host use.
-#[derive(Default)]
-struct Shared {
-    last_stamp: Stamp,
-    /// The transaction of each outstanding call, by the sequence number of its stamp.
-    calls: FxHashMap<u64, TxnId>,
-    held: HeldCalls,
-    proofs: Proofs,
-    untold: Untold,
-    left: Left,
-    clocks: Clocks,
-    inquiries: Inquiries,
-    /// Transactions born here that have aborted, until their owners have heard why.
-    aborted: FxHashMap<TxnId, (SessionId, Abort)>,
-    events: VecDeque<Event>,
-}
-
-impl Shared {
-    fn next_stamp(&mut self) -> Stamp {
-        self.last_stamp.sequence += 1;
-        self.last_stamp
-    }
-
-    /// Whether a record would be proved soon, as far as this host knows.
-    fn can_log(&self, cx: &TxnContext) -> bool {
-        self.last_stamp.term > 0
-            && not_open(cx).is_none()
-            && cx.log.health() == LogHealth::Fine
-            && self.proofs.has_room()
-    }
 }
 
 impl Manager {
@@ -326,17 +285,18 @@ impl Manager {
     ) -> Option<T> {
         let branch = self.table.get_mut(txn)?;
         let result = step(branch, cx, &mut self.shared);
+        branch.check();
         branch.note_time(cx.now);
         if self.shared.proofs.take_asked() {
             self.batching.note_record(txn);
         }
-        let (orphan, broken_link) = (branch.take_orphan(), branch.take_broken_link());
+        let (orphan, broken_link) = (branch.chain.take_orphan(), branch.chain.take_broken_link());
         if branch.end().is_some() {
             branch.observe_end(cx);
             self.retire(txn);
         }
         if let Some(previous) = broken_link {
-            self.table.get_mut(previous).into_iter().for_each(Branch::break_chain);
+            self.table.get_mut(previous).into_iter().for_each(|it| it.chain.break_chain());
         }
         if let Some((heir, abort)) = orphan {
             self.fail_heir(cx, heir, abort);
@@ -435,33 +395,4 @@ impl Manager {
         }
         self.step_all(cx, |branch| branch.needs_watching(now, settled_too), Branch::watch);
     }
-}
-
-/// Why this host serves no calls, unless it does or is just about to again.
-fn not_open(cx: &TxnContext) -> Option<Abort> {
-    let (host, standing) = (cx.config.host, cx.log.standing());
-    let is_closed = standing != Standing::Open && !cx.log.is_reopening();
-    is_closed.then(|| Abort::lost(host, format!("host {host} is not open: {standing}")))
-}
-
-/// For a pledge, or a ballot: what a second history would have to say in the same place of the log.
-fn digest_of(kind: &str, what: impl Hash) -> u32 {
-    crc32c::crc32c(&FxBuildHasher.hash_one((kind, what)).to_le_bytes())
-}
-
-fn unreachable(host: HostId) -> Abort {
-    Abort::lost(host, format!("host {host} cannot be reached"))
-}
-
-fn lost_its_part(host: HostId) -> Abort {
-    Abort::lost(host, format!("host {host} has lost its part"))
-}
-
-fn already_ended() -> Abort {
-    Abort::new(Reason::Failure, "it had already ended")
-}
-
-/// Stands in for a cause that may yet come with a return.
-fn unknown_cause() -> Abort {
-    Abort::new(Reason::Failure, "another of its hosts has had to stop it")
 }

@@ -10,6 +10,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    hash::{BuildHasher, Hash},
     time::Duration,
 };
 
@@ -18,9 +19,8 @@ use amalgam_wire::{
     peer::{Message, Proof, Prove, Witnessed},
     replica::Point,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::batching::is_congested;
 use crate::{
     Recipient, Time,
     context::{Awaiting, TxnContext},
@@ -41,9 +41,12 @@ const QUEUED_BYTES_MIN: usize = 64 << 10;
 /// With this much waiting for the log or for proofs, a host adds no more.
 const BYTES_MAX: usize = 64 << 20;
 
+/// A host is congested if its round trips take this much longer than the quickest, on average.
+const QUEUEING_MAX: Duration = Duration::from_millis(2);
+
 /// What proves an entry.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Basis {
+pub(crate) enum Basis {
     /// The memory of a quorum.
     Memory,
     /// The disks of a quorum.
@@ -69,7 +72,7 @@ impl Basis {
 type Entry = (HostId, Point);
 
 #[derive(Default)]
-pub(super) struct Proofs {
+pub(crate) struct Proofs {
     /// Returns and votes that wait for their entry to be proposed, to be proved to this host, or to be forced.
     proposing: Awaiting<(HostId, Message)>,
     proving: Awaiting<(HostId, Message)>,
@@ -404,4 +407,13 @@ fn send_if_room(cx: &mut TxnContext, to: HostId, message: Message) {
         return caller.abort(cx, abort);
     }
     cx.send(to, message);
+}
+
+/// For a pledge, or a ballot: what a second history would have to say in the same place of the log.
+pub(crate) fn digest_of(kind: &str, what: impl Hash) -> u32 {
+    crc32c::crc32c(&FxBuildHasher.hash_one((kind, what)).to_le_bytes())
+}
+
+pub(super) fn is_congested(cx: &TxnContext) -> bool {
+    cx.strain.queueing > QUEUEING_MAX
 }

@@ -14,12 +14,15 @@ use amalgam_wire::{
 
 use super::{
     Intake, Manager,
-    branch::{Branch, RECEIPTS_SINCE},
+    branch::Branch,
     calls::{
         Callee, Caller, Presented,
         tokens::{dated, is_same, new_token},
     },
-    coordinator::owner::{Owner, refuse},
+    coordinator::{
+        RECEIPTS_SINCE,
+        owner::{Owner, refuse},
+    },
 };
 use crate::{
     SessionId, Time,
@@ -46,13 +49,13 @@ impl Manager {
             .filter(|&age| age != NEVER_BEGUN)
             .unwrap_or_else(|| self.table.next_age(since));
         let deadline = since + Duration::from_millis(begin.timeout_ms.into());
-        let mut root = Branch::root(cx.now, txn, age, session, deadline);
+        let mut root = Branch::root(cx.now, txn, age, Owner::Working(session), deadline);
         root.user = cx.user(session);
-        root.annotate(begin.label.as_deref(), begin.traceparent.as_deref());
-        let begun = root.begun(begin.tag);
+        root.observed.annotate(begin.label.as_deref(), begin.traceparent.as_deref());
+        let begun = root.coordinator().map(|it| it.begun(begin.tag));
         self.table.insert(root);
         if self.id_hiders.contains(&session) || planted!("id-unproved") {
-            cx.notify(session, begun);
+            begun.into_iter().for_each(|it| cx.notify(session, it));
         } else {
             self.step(cx, txn, |root, cx, shared| root.prove_id(cx, shared, session, begin.tag));
         }
@@ -235,7 +238,8 @@ impl Manager {
             && cx.config.placement.protocol() >= RECEIPTS_SINCE
         {
             let receipt = self.table.next_id(txn.birth).sequence;
-            self.table.get_mut(txn).into_iter().for_each(|root| root.set_receipt(receipt));
+            let coordinator = self.table.get_mut(txn).and_then(Branch::coordinator_mut);
+            coordinator.into_iter().for_each(|it| it.set_receipt(receipt));
         }
     }
 
@@ -290,16 +294,17 @@ impl Manager {
     ) {
         let offered = Token::parse(&token).and_then(|token| {
             let root = self.table.get_mut(token.txn)?;
-            matches!(root.owner(), Some(Owner::HandedOver(secret)) if is_same(secret, &token.secret)).then_some(root)
+            let (timeout_ms, coordinator) = (root.timeout_ms(cx.now), root.coordinator_mut()?);
+            let Owner::HandedOver(secret) = coordinator.owner() else { return None };
+            is_same(&secret, &token.secret).then_some((timeout_ms, coordinator))
         });
-        let Some(root) = offered else {
+        let Some((timeout_ms, coordinator)) = offered else {
             let why = "the token is used, forged or another host's, or its transaction is over";
             return cx.refuse(session, tag, why);
         };
         cx.out.count("hand_overs");
-        root.set_owner(Owner::Working(session));
-        let timeout_ms = Some(root.timeout_ms(cx.now));
-        cx.notify(session, Begun { timeout_ms, ..root.begun(tag) });
+        coordinator.set_owner(Owner::Working(session));
+        cx.notify(session, Begun { timeout_ms: Some(timeout_ms), ..coordinator.begun(tag) });
     }
 
     fn issue(
@@ -391,8 +396,8 @@ impl Manager {
     /// Nobody may use a chained transaction until the one before it has committed.
     pub fn is_owner(&self, session: SessionId, txn: TxnId) -> bool {
         let Some(root) = self.table.get(txn) else { return false };
-        let previous = root.previous().and_then(|txn| self.table.get(txn));
-        root.owner() == Some(&Owner::Working(session)) && previous.is_none_or(Branch::is_committed)
+        let previous = root.chain.previous().and_then(|txn| self.table.get(txn));
+        root.owner() == Some(Owner::Working(session)) && previous.is_none_or(Branch::is_committed)
     }
 
     fn why_no_part(&self, session: SessionId, txn: TxnId) -> Abort {

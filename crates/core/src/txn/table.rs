@@ -9,7 +9,7 @@ use amalgam_wire::{
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::branch::Branch;
+use super::{branch::Branch, recovery::inquiries::Branches};
 use crate::{
     Time,
     context::TxnContext,
@@ -125,26 +125,6 @@ impl Table {
         [0].into_iter().chain(holes).chain([below]).collect()
     }
 
-    /// What this host can say of a transaction by itself.
-    pub(super) fn outcome(&self, cx: &TxnContext, txn: TxnId) -> Option<Outcome> {
-        if cx.log.groups().is_dissolved(txn.birth) {
-            return Some(Outcome::Forgotten);
-        }
-        let logged = cx.log.groups().ledger(txn.birth)?.outcome(txn);
-        if logged != Outcome::Undecided {
-            return Some(logged);
-        }
-        if txn.birth != cx.config.host || !self.has_opened() {
-            return None;
-        }
-        let is_issued = txn.term == self.last.term && txn.sequence <= self.last.sequence;
-        match self.get(txn) {
-            None if is_issued => Some(Outcome::Aborted),
-            Some(root) if root.is_in_doubt() => None,
-            _ => (cx.log.standing() == Standing::Open).then_some(Outcome::Undecided),
-        }
-    }
-
     /// The birth host of each branch.
     pub fn births(&self) -> impl Iterator<Item = HostId> {
         self.iter().map(|branch| branch.txn().birth)
@@ -157,7 +137,9 @@ impl Table {
     /// The transactions that a server has a part in, each with the first record of that part.
     pub fn joined_by(&self, server: ServerId) -> Vec<(TxnId, Option<Lsn>)> {
         let joined = self.iter().filter(|branch| branch.has_participant(server));
-        joined.map(|branch| (branch.txn(), branch.first_record_of(server))).collect()
+        joined
+            .map(|branch| (branch.txn(), branch.participant().members().first_lsn(server)))
+            .collect()
     }
 
     /// Whether any transaction calls the server, or has a part there.
@@ -239,7 +221,11 @@ impl Table {
             summary.longest_doubt_ms = summary.longest_doubt_ms.max(doubt_ms);
         }
         for server in servers.closed() {
-            let txn = self.iter().filter(|it| it.keeps_closed(server)).map(Branch::txn).min();
+            let txn = self
+                .iter()
+                .filter(|it| it.participant().members().keep_closed(server))
+                .map(Branch::txn)
+                .min();
             let server = servers[server].name.clone();
             summary.closed_servers.push(ClosedServer { server, txn });
         }
@@ -249,12 +235,38 @@ impl Table {
             shown.sort_unstable_by_key(|branch| (branch.began_at(), branch.txn()));
             shown.truncate(question.oldest as usize);
         }
-        let roots = self.iter().filter(|it| !question.about.is_empty() && it.previous().is_some());
+        let roots =
+            self.iter().filter(|it| !question.about.is_empty() && it.chain.previous().is_some());
         report.heirs = roots
             .filter(|it| question.about.iter().any(|&txn| it.descends_from(txn)))
             .map(Branch::txn)
             .collect();
         shown.extend(question.about.iter().filter_map(|&txn| self.get(txn)));
         report.branches = shown.into_iter().map(|branch| branch.describe(now, servers)).collect();
+    }
+}
+
+impl Branches for Table {
+    fn outcome(&self, cx: &TxnContext, txn: TxnId) -> Option<Outcome> {
+        if cx.log.groups().is_dissolved(txn.birth) {
+            return Some(Outcome::Forgotten);
+        }
+        let logged = cx.log.groups().ledger(txn.birth)?.outcome(txn);
+        if logged != Outcome::Undecided {
+            return Some(logged);
+        }
+        if txn.birth != cx.config.host || !self.has_opened() {
+            return None;
+        }
+        let is_issued = txn.term == self.last.term && txn.sequence <= self.last.sequence;
+        match self.get(txn) {
+            None if is_issued => Some(Outcome::Aborted),
+            Some(root) if root.is_in_doubt() => None,
+            _ => (cx.log.standing() == Standing::Open).then_some(Outcome::Undecided),
+        }
+    }
+
+    fn has_branch(&self, txn: TxnId) -> bool {
+        self.get(txn).is_some()
     }
 }

@@ -7,30 +7,24 @@
 //! So no handler outlives the locks that it relies on, and no rollback of the root can turn the abort into a commit.
 //! Whoever cannot wait for this declares the transaction dead, as [news](crate::news).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, HostId, Outcome, Reason, TxnId, Wait,
-    peer::{
-        Cancel, Objection, Return, {self},
-    },
+    Abort, HostId, Reason, Wait,
+    peer::{self, Cancel, Objection, Return},
 };
 
-use super::{Branch, Role, State, Unproved};
+use super::{Branch, Role, State};
 use crate::{
     SessionId, Time,
     context::TxnContext,
-    replica::Ticket,
     servers::ServerId,
     txn::{
-        Event, Shared,
         calls::{Call, Callee, Caller},
-        coordinator::owner::{
-            Owner, {self},
-        },
-        digest_of, lost_its_part, not_open,
-        participant::servers::Ending,
-        unknown_cause,
+        causes::{lost_its_part, not_open, unknown_cause},
+        coordinator::{Release, Returns, owner::Owner},
+        shared::Shared,
+        stop::{Cause, Stop, Word},
     },
 };
 
@@ -46,63 +40,6 @@ const CAUSE_PATIENCE: Duration = Duration::from_millis(400);
 const CAUSE_TIME_MIN: Duration = Duration::from_secs(3);
 /// A branch that is not bound waits so many times as long for the root's word, which takes a force too.
 const WORD_PATIENCES: u32 = 4;
-/// An owner hears of an abort after this long even if it is not forced, so a deadlock is reported in time.
-const UNFORCED_TIME_MAX: Duration = Duration::from_secs(1);
-
-/// A branch that has failed.
-#[derive(Debug)]
-pub(super) struct Stop {
-    pub abort: Abort,
-    pub since: Time,
-    /// News or a cancel has stopped it, and a return or an objection may yet bring the true cause.
-    is_cause_unknown: bool,
-    /// The cause came in a cancel, and so may be passed on as it is.
-    was_told: bool,
-    /// The callers that have yet to be answered, by the sequence numbers that their calls had here.
-    owed: BTreeMap<u64, Caller>,
-    /// At the root: the force of the abort.
-    force: Option<Ticket>,
-    is_announced: bool,
-    /// At the root: all calls have been accounted for since the cause was known, so a veto is a true one.
-    was_accounted_for: bool,
-}
-
-/// Who says that a transaction has aborted.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Word {
-    /// Only this branch.
-    None,
-    /// Its birth group.
-    Forced,
-}
-
-impl Stop {
-    pub fn new(now: Time, abort: Abort) -> Self {
-        Self {
-            is_cause_unknown: abort == unknown_cause(),
-            was_told: false,
-            abort,
-            since: now,
-            owed: BTreeMap::new(),
-            force: None,
-            is_announced: false,
-            was_accounted_for: false,
-        }
-    }
-
-    pub fn owes_owner(&self) -> bool {
-        self.owed.values().any(|caller| caller.session().is_some())
-    }
-
-    pub fn owes(&self, caller: Caller) -> bool {
-        self.owed.values().any(|&it| it == caller)
-    }
-
-    /// Whether the returns of cancelled calls may bring the cause, or must prove it.
-    fn cause_needs_returns(&self) -> bool {
-        self.is_cause_unknown || self.abort.reason() == Reason::Vetoed
-    }
-}
 
 impl Branch {
     /// Something on this host keeps the transaction from committing, unless it is too late for that.
@@ -145,8 +82,11 @@ impl Branch {
     pub fn handle_cancel(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: Abort) {
         let was_running = self.may_stop();
         self.stop(cx, shared, abort, None, false);
-        if let State::Stopped(stop) = &mut self.state {
-            stop.was_told |= was_running && !stop.is_cause_unknown;
+        if let State::Stopped(stop) = &mut self.state
+            && was_running
+            && stop.cause() == Cause::Known
+        {
+            stop.set_cause(Cause::Told);
         }
         self.advance_abort(cx, shared);
     }
@@ -154,7 +94,10 @@ impl Branch {
     /// Why it has stopped, as another host may be told without a proof.
     pub fn cause(&self) -> Option<Abort> {
         let State::Stopped(stop) = &self.state else { return None };
-        Some(if stop.was_told { stop.abort.clone() } else { self.unproved_form(&stop.abort) })
+        Some(match stop.cause() {
+            Cause::Told => stop.abort().clone(),
+            Cause::Known | Cause::Unknown => self.unproved_form(stop.abort()),
+        })
     }
 
     /// Whether it has stopped, and will yet answer this call.
@@ -173,7 +116,7 @@ impl Branch {
         // Promise 2 counts from when the owner asks to commit, or is lost.
         let is_owner_at_work = self.owner().is_none_or(|it| matches!(it, Owner::Working(_)));
         let has_time = is_owner_at_work && now < self.deadline && !planted!("slow-veto-given-up");
-        stop.cause_needs_returns() && (has_time || now.since(stop.since) < CAUSE_TIME_MIN)
+        stop.cause_needs_returns() && (has_time || now.since(stop.since()) < CAUSE_TIME_MIN)
     }
 
     pub fn handle_objection(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: Abort) {
@@ -189,7 +132,7 @@ impl Branch {
         caller: Option<Caller>,
     ) {
         let was_running = self.may_stop();
-        let abort = match self.closed_term(cx.news.table()) {
+        let abort = match self.tree.closed_term(cx.news.table()) {
             Some(host) => lost_its_part(host),
             None if cx.news.table().term(self.txn.birth) > self.txn.term => {
                 lost_its_part(self.txn.birth)
@@ -203,23 +146,22 @@ impl Branch {
             && was_running
         {
             cx.out.count("stopped_by_news");
-            stop.is_cause_unknown = is_cause_unknown;
+            stop.set_cause(if is_cause_unknown { Cause::Unknown } else { Cause::Known });
         }
         self.advance_abort(cx, shared);
     }
 
-    /// A failure that names no lost host may only follow from the stop, as when a bearer was turned away.
+    /// A return or an objection may bring the cause of a stop that had none.
     pub(super) fn note_cause(&mut self, cause: &Abort) {
         if let State::Stopped(stop) = &mut self.state
-            && stop.is_cause_unknown
-            && (cause.reason() != Reason::Failure || cause.lost_host.is_some())
+            && stop.learn_cause(cause)
+            && let Role::Root(coordinator) = &mut self.role
         {
-            (stop.abort, stop.is_cause_unknown, stop.was_accounted_for) =
-                (cause.clone(), false, false);
+            coordinator.note_new_cause();
         }
     }
 
-    fn may_stop(&self) -> bool {
+    pub(super) fn may_stop(&self) -> bool {
         matches!(self.state, State::Working | State::Preparing)
     }
 
@@ -235,7 +177,7 @@ impl Branch {
         let mut callers = Vec::from_iter(caller.map(|it| (shared.next_stamp().sequence, it)));
         if self.may_stop() {
             let is_on_its_way_up = abort.reason() == Reason::Vetoed
-                && !self.is_late
+                && !self.is_late()
                 && !planted!("veto-unproved")
                 && caller
                     .iter()
@@ -245,64 +187,55 @@ impl Branch {
                 cx.out.count("objections");
                 self.send_objection(cx, &abort);
             }
-            self.interrupt(cx, shared, &abort, &mut callers);
-            let mut stop = Stop::new(cx.now, abort.clone());
-            // Votes are collected only once all calls are accounted for, and every later call is proved first.
-            stop.was_accounted_for = self.is_late;
+            self.interrupt(cx, shared, &abort, self.is_late(), &mut callers);
             if self.is_root() {
-                self.orphan_heir(&abort);
-                stop.force = self.has_called().then(|| {
-                    cx.log.pledge(digest_of("abort", self.txn));
-                    shared.proofs.force(cx, self.txn)
-                });
+                self.chain.orphan_heir(&abort);
+                let (has_called, is_late) = (self.has_called(), self.is_late());
+                self.role.coordinator().begin_abort(cx, &mut shared.proofs, has_called, is_late);
             }
-            self.enter(cx.now, State::Stopped(stop.into()));
+            self.enter(cx.now, State::Stopped(Stop::new(cx.now, abort.clone()).into()));
         }
         let abort = self.failure().cloned().unwrap_or(abort);
-        let owner = self.owner().and_then(|owner| owner.session());
+        let (owner, is_late) = (self.owner().and_then(Owner::session), self.is_late());
         for (sequence, caller) in callers {
             let is_owner =
                 caller.within().is_none() && caller.session().is_some_and(|it| Some(it) == owner);
             match &mut self.state {
                 State::Stopped(stop)
-                    if is_owner || matches!(caller, Caller::Peer { .. }) && !self.is_late =>
+                    if is_owner || matches!(caller, Caller::Peer { .. }) && !is_late =>
                 {
-                    stop.owed.insert(sequence, caller);
+                    stop.owe(sequence, caller);
                 }
                 _ => caller.abort(cx, abort.clone()),
             }
         }
     }
 
-    /// Stops all that runs for the transaction here, and cancels its calls to other hosts. Those stay outstanding.
+    /// Stops all that runs for the transaction here, and cancels its calls to other hosts. Those stay outstanding,
+    /// unless it `is_final`: the branch is late, or is ending.
     fn interrupt(
         &mut self,
         cx: &mut TxnContext,
         shared: &mut Shared,
         abort: &Abort,
+        is_final: bool,
         callers: &mut Vec<(u64, Caller)>,
     ) {
         let txn = self.txn;
         // No lock is taken once it is late, so no handler could be shown a mix.
-        if !self.is_late && !planted!("handlers-run-on") {
-            let ending =
-                Ending { txn, outcome: Outcome::Aborted, reason: Some(abort.reason()), heir: None };
-            if self.participants.interrupt(cx, &mut shared.untold, ending, &self.calls)
-                && self.is_relied_on
-            {
-                self.declare_dead(cx);
-            }
+        if !is_final
+            && !planted!("handlers-run-on")
+            && self.participant.interrupt(cx, &mut shared.untold, &self.calls, abort.reason())
+        {
+            self.declare_dead(cx);
         }
         for host in self.calls.hosts().filter(|&host| host != cx.config.host).collect::<Vec<_>>() {
-            cx.send(host, Cancel { txn, abort: self.unproved_form(abort) });
+            let abort = if is_final { abort.clone() } else { self.unproved_form(abort) };
+            cx.send(host, Cancel { txn, abort });
         }
-        self.undelivered.drain(..).for_each(|(_, invocation)| invocation.give_up(cx));
-        self.retracting.drain(..).for_each(|invocation| invocation.give_up(cx));
-        for (_, unproved) in std::mem::take(&mut self.unproved) {
-            if let Unproved::Reply(caller, _) = unproved {
-                callers.push((shared.next_stamp().sequence, caller));
-            }
-        }
+        self.deliveries.give_up(cx);
+        callers
+            .extend(self.withheld.give_up().map(|caller| (shared.next_stamp().sequence, caller)));
         for call in std::mem::take(&mut self.calls) {
             // A confirmation makes several calls, and is answered once, after all of them.
             let may_repeat = matches!(call.caller, Caller::Confirmer { .. } | Caller::Peer { .. });
@@ -310,8 +243,7 @@ impl Branch {
                 Some((sequence, _)) => *sequence = call.stamp.sequence.min(*sequence),
                 None => callers.push((call.stamp.sequence, call.caller)),
             }
-            if !self.is_late && matches!(call.callee, Callee::Peer(host) if host != cx.config.host)
-            {
+            if !is_final && matches!(call.callee, Callee::Peer(host) if host != cx.config.host) {
                 self.calls.push(call);
             } else {
                 self.end_call(cx, shared, &call, Some(abort));
@@ -330,7 +262,7 @@ impl Branch {
     /// Takes a stopped branch as far as the returns and the force so far allow.
     pub(super) fn advance_abort(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         let State::Stopped(stop) = &self.state else { return };
-        let (abort, waited) = (stop.abort.clone(), cx.now.since(stop.since));
+        let (abort, waited) = (stop.abort().clone(), cx.now.since(stop.since()));
         let round_trip = cx.peers.answer_time().max(cx.peers.lull());
         let patience = (round_trip * PATIENCE_ROUND_TRIPS).clamp(PATIENCE_MIN, PATIENCE_MAX);
         let is_hopeless = self.calls.hosts().any(|host| Some(host) == abort.lost_host);
@@ -347,16 +279,19 @@ impl Branch {
         }
         self.return_cancelled_calls(cx, shared, &abort);
         if self.is_root() {
-            return self.advance_abort_at_root(cx, shared, abort);
+            return self.advance_abort_at_root(cx, shared);
         }
         let is_cut_off =
             abort.lost_host.is_some_and(|it| Some(it) == self.superior() || it == self.txn.birth);
-        let is_awaited = self.is_relied_on || self.callees_so_far().next().is_some();
+        let is_awaited =
+            self.participant.is_relied_on() || self.tree.callees_so_far().next().is_some();
         let must_wait =
-            is_awaited && !self.is_late && !is_cut_off && waited < patience * WORD_PATIENCES;
-        if self.calls.is_empty() && !must_wait && (!self.is_bound || planted!("voter-aborts-alone"))
+            is_awaited && !self.is_late() && !is_cut_off && waited < patience * WORD_PATIENCES;
+        if self.calls.is_empty()
+            && !must_wait
+            && (!self.participant.is_bound() || planted!("voter-aborts-alone"))
         {
-            if self.is_relied_on && !planted!("no-news-on-letting-go") {
+            if self.participant.is_relied_on() && !planted!("no-news-on-letting-go") {
                 self.declare_dead(cx);
             }
             shared.left.insert(cx.now, self.txn, self.cause().unwrap_or_else(unknown_cause));
@@ -373,10 +308,8 @@ impl Branch {
     fn return_cancelled_calls(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: &Abort) {
         let State::Stopped(stop) = &mut self.state else { return };
         // A confirmation that was passed on is owed under the number of that very call.
-        let later = self.calls.last().map_or(0, |it| it + 1)..;
-        for (_, caller) in
-            Vec::from_iter(stop.owed.extract_if(later, |_, it| it.session().is_none()))
-        {
+        let later = self.calls.last().map_or(0, |it| it + 1);
+        for caller in stop.take_peers(later) {
             match caller {
                 Caller::Peer { host, call } if shared.can_log(cx) => {
                     let returned =
@@ -391,77 +324,24 @@ impl Branch {
     /// An abort as other hosts may be told it without a proof. This host may be an old copy, whose veto rests on
     /// stale values, and they would pass that on to the owner with proofs of their own.
     fn unproved_form(&self, abort: &Abort) -> Abort {
-        let needs_proof = abort.reason() == Reason::Vetoed && !self.is_root() && !self.is_late;
+        let needs_proof = abort.reason() == Reason::Vetoed && !self.is_root() && !self.is_late();
         if needs_proof && !planted!("veto-in-a-cancel") { unknown_cause() } else { abort.clone() }
     }
 
-    fn advance_abort_at_root(
-        &mut self,
-        cx: &mut TxnContext,
-        shared: &mut Shared,
-        mut abort: Abort,
-    ) {
-        let (is_accounted_for, has_returns) = (self.is_accounted_for(cx), self.calls.is_empty());
-        let deposed =
-            self.closed_term(cx.news.table()).filter(|_| !planted!("veto-of-a-closed-term"));
+    fn advance_abort_at_root(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         let State::Stopped(stop) = &mut self.state else { return };
-        stop.was_accounted_for |= is_accounted_for;
-        let is_forced =
-            stop.force.is_none_or(|it| it <= cx.log.forced() || planted!("abort-unforced"));
-        let is_unsound_veto = abort.reason() == Reason::Vetoed && !stop.was_accounted_for;
-        let knows_cause = has_returns || !stop.is_cause_unknown && !is_unsound_veto;
-        let is_overdue = cx.now.since(stop.since) >= UNFORCED_TIME_MAX || not_open(cx).is_some();
-        if !stop.is_announced
-            && (knows_cause && (is_forced || is_overdue) || not_open(cx).is_some())
-        {
-            if (is_unsound_veto || stop.is_cause_unknown) && self.deadline <= cx.now {
-                abort = Abort::new(Reason::Timeout, "its deadline passed");
-            } else if is_unsound_veto {
-                let detail = "a server vetoed it, but its hosts did not all confirm their calls";
-                abort = Abort::new(Reason::Failure, detail);
-            } else if abort.reason() == Reason::Vetoed && !is_forced {
-                abort = Abort::lost(cx.config.host, "its birth host could not log a veto");
-            } else if let Some(host) = deposed.filter(|_| abort.reason() == Reason::Vetoed) {
-                // A later term may have proved the veto, after a standby had overwritten what it rests on.
-                abort = lost_its_part(host);
-            }
-            (stop.abort, stop.is_announced, stop.is_cause_unknown) = (abort.clone(), true, false);
-            let owed = stop.owed.extract_if(.., |_, caller| caller.session().is_some());
-            owed.for_each(|(_, caller)| caller.abort(cx, abort.clone()));
-            // A root that has called nobody forces nothing. But it may have been rolled back, and have committed before.
-            let has_force = stop.force.is_some() || planted!("idle-abort-unforced");
-            self.announce(cx, shared, &abort, is_forced && has_force);
-        }
-        if is_forced && has_returns {
-            self.abort(cx, shared, abort, Word::Forced);
-        } else if is_overdue && has_returns {
-            // Only other hosts need the force, which may never come. No handler is left to be shown a mix.
-            self.free_locks(cx, shared, &abort, Word::None);
-        }
-    }
-
-    /// Tells the owner, or keeps the abort until it asks.
-    pub(super) fn announce(
-        &mut self,
-        cx: &mut TxnContext,
-        shared: &mut Shared,
-        abort: &Abort,
-        is_forced: bool,
-    ) {
-        let Role::Root(owner) = &mut self.role else { return };
-        let txn = self.txn;
-        note_abort(cx, txn, abort);
-        shared.events.push_back(Event::Aborted { txn, age: self.age, abort: abort.clone() });
-        match std::mem::replace(owner, Owner::Gone) {
-            Owner::Beginning { session, tag } => owner::refuse(cx, session, tag, abort.clone()),
-            Owner::Working(session) => drop(shared.aborted.insert(txn, (session, abort.clone()))),
-            Owner::Waiting { session, tag } if is_forced => {
-                owner::refuse(cx, session, tag, abort.clone())
-            }
-            Owner::Waiting { session, tag } => {
-                shared.inquiries.refuse_commit(cx, txn, (session, tag), abort.clone())
-            }
-            Owner::HandedOver(_) | Owner::Gone => {}
+        let returns = Returns {
+            are_in: self.calls.is_empty(),
+            are_accounted_for: self.tree.is_accounted_for(cx.config.host),
+            deposed: self.tree.closed_term(cx.news.table()),
+            is_past_deadline: self.deadline <= cx.now,
+        };
+        let release = self.role.coordinator().advance_abort(cx, shared, stop, returns);
+        let abort = stop.abort().clone();
+        match release {
+            Release::None => {}
+            Release::Own => self.free_locks(cx, shared, &abort, Word::None),
+            Release::All => self.abort(cx, shared, abort, Word::Forced),
         }
     }
 
@@ -469,7 +349,7 @@ impl Branch {
     pub fn could_hear_of_abort_from(&self, host: HostId) -> bool {
         host == self.txn.birth
             || self.superior() == Some(host)
-            || self.accounts.taken.iter().any(|chain| chain.host == host)
+            || self.tree.accounts().taken.iter().any(|chain| chain.host == host)
     }
 
     /// The birth host has forced the abort.
@@ -489,7 +369,7 @@ impl Branch {
     ) {
         let txn = self.txn;
         self.free_locks(cx, shared, &abort, word);
-        for host in self.callees_so_far().filter(|&host| host != txn.birth) {
+        for host in self.tree.callees_so_far().filter(|&host| host != txn.birth) {
             match word {
                 Word::Forced => {
                     cx.send(host, peer::Abort { txn, abort: abort.clone(), news: None })
@@ -498,37 +378,24 @@ impl Branch {
             }
         }
         self.drop_calls(cx, shared, &abort);
-        self.orphan_heir(&abort);
+        self.chain.orphan_heir(&abort);
         self.enter(cx.now, State::Ended(Some(abort.into())));
     }
 
     /// Tells this host's servers of the abort, unless they have been told.
     fn free_locks(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: &Abort, word: Word) {
-        let txn = self.txn;
         self.log_end(cx, false);
-        if word == Word::None {
-            self.participants.hold_those_prepared_outside(
-                cx,
-                &mut shared.untold,
-                txn,
-                self.is_late,
-            );
-        }
-        let ending =
-            Ending { txn, outcome: Outcome::Aborted, reason: Some(abort.reason()), heir: None };
-        self.participants.tell(cx, ending, false);
-        self.note_let_go();
+        self.participant.release(cx, &mut shared.untold, abort.reason(), word, self.is_late());
+        self.chain.note_let_go();
     }
 
     /// Fails whatever still waits for an answer from this branch, as it ends.
     pub(super) fn drop_calls(&mut self, cx: &mut TxnContext, shared: &mut Shared, abort: &Abort) {
         let mut callers = Vec::new();
-        let was_late = std::mem::replace(&mut self.is_late, true);
         match &mut self.state {
-            State::Stopped(stop) => callers.extend(std::mem::take(&mut stop.owed)),
-            _ => self.interrupt(cx, shared, abort, &mut callers),
+            State::Stopped(stop) => callers.extend(stop.take_all()),
+            _ => self.interrupt(cx, shared, abort, true, &mut callers),
         }
-        self.is_late = was_late;
         std::mem::take(&mut self.calls)
             .into_iter()
             .for_each(|it| self.end_call(cx, shared, &it, Some(abort)));
@@ -543,7 +410,7 @@ impl Branch {
     pub(super) fn declare_dead(&self, cx: &mut TxnContext) {
         let is_known = cx.news.table().is_dead(self.txn)
             || planted!("doomed-is-dead") && self.is_doomed(cx.news.table());
-        if (!self.is_late || self.is_recovered()) && !is_known {
+        if (!self.is_late() || self.is_recovered()) && !is_known {
             cx.out.count("declared_dead");
             cx.declare_dead(self.txn);
         }
@@ -558,13 +425,14 @@ impl Branch {
         abort: Abort,
     ) {
         // A stateless server is no participant, and has a part only while it is being called.
-        if !self.participants.may_quit(server) && !self.calls.is_calling(server) {
+        if !self.participant.members().may_quit(server) && !self.calls.is_calling(server) {
             return;
         }
         // The detector too takes a server's word about its own locks, but about nothing else.
         let is_own =
             |wait: &Wait| wait.host == cx.config.host && wait.server == cx.servers[server].name;
-        let could_know = (self.calls.is_calling(server) || self.participants.is_voting(server))
+        let could_know = (self.calls.is_calling(server)
+            || self.participant.members().is_voting(server))
             && abort.cycle.first().is_some_and(|wait| wait.waiter == self.txn)
             && abort.cycle.iter().all(is_own);
         let abort = match abort.reason() {
@@ -586,20 +454,18 @@ impl Branch {
     ) {
         // A vote that answers Prepare comes after the last lock was taken anywhere, and after any heir has
         // its own hold on them. So it needs no locks but those that are logged.
-        let has_answered = self.is_bound
-            && self.participants.has_voted(server)
+        let has_answered = self.participant.is_bound()
+            && self.participant.members().has_voted(server)
             && !matches!(self.state, State::Preparing);
         if self.calls.involve(session, server)
-            || self.participants.is_two_phase(server) && !has_answered
+            || self.participant.members().is_two_phase(server) && !has_answered
         {
-            if self.is_bound && !planted!("dead-reader-reopens") {
-                self.participants.close_if_unlogged(cx, server);
-            }
+            self.participant.note_locks_lost(cx, server);
             let (name, host) = (&cx.servers[server].name, cx.config.host);
             let abort = Abort::lost(host, format!("{name:?} on host {host} has gone"));
             self.lose_locks(cx, shared, server, abort);
         }
-        self.participants.forget(server);
+        self.participant.forget(server);
     }
 
     fn lose_locks(
@@ -609,33 +475,11 @@ impl Branch {
         server: ServerId,
         abort: Abort,
     ) {
-        let had_locks = self.participants.is_two_phase(server);
+        let had_locks = self.participant.members().is_two_phase(server);
         self.stop(cx, shared, abort, None, true);
-        if had_locks && self.is_relied_on && !planted!("lost-locks-make-no-news") {
+        if had_locks && self.participant.is_relied_on() && !planted!("lost-locks-make-no-news") {
             self.declare_dead(cx);
         }
         self.advance_abort(cx, shared);
-    }
-}
-
-/// The log limits the rate of each statement apart, so a storm of overload hides no deadlock.
-fn note_abort(cx: &mut TxnContext, txn: TxnId, abort: &Abort) {
-    cx.out.count(match abort.reason() {
-        Reason::Failure => "aborts_failure",
-        Reason::Deadlock => "aborts_deadlock",
-        Reason::Timeout => "aborts_timeout",
-        Reason::Requested => "aborts_requested",
-        Reason::Vetoed => "aborts_vetoed",
-        Reason::Overload => "aborts_overload",
-        Reason::Conflict => "aborts_conflict",
-    });
-    let (reason, detail) = (abort.reason().word(), abort.detail.as_str());
-    match abort.reason() {
-        Reason::Requested | Reason::Vetoed => tracing::debug!(%txn, reason, detail, "aborted"),
-        Reason::Deadlock => {
-            let cycle = || abort.cycle.iter().map(|wait| wait.waiter).take(16).collect::<Vec<_>>();
-            tracing::info!(%txn, reason, detail, cycle = ?cycle(), "aborted");
-        }
-        _ => tracing::info!(%txn, reason, detail, "aborted"),
     }
 }

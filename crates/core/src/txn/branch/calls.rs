@@ -12,26 +12,25 @@ use std::time::Duration;
 use amalgam_wire::{
     Abort, Answer, HostId, Marks, Reason, Stamp, Style,
     local::Invoke,
-    peer::{
-        Audit, CallChain, CallKind, HostTerm, {self},
-    },
+    peer::{self, Audit, CallChain, CallKind, HostTerm},
     record::Data,
 };
 use bytes::Bytes;
 
-use super::{Branch, State, Unproved};
+use super::{Branch, State};
 use crate::{
     Recipient, SessionId, Time,
     context::TxnContext,
     replica::Ticket,
     servers::{Duty, ServerId},
     txn::{
-        Shared, already_ended,
         calls::{Call, Callee, Caller, Payload},
+        causes::{already_ended, lost_its_part, unreachable},
         coordinator::owner::refuse,
-        digest_of, lost_its_part,
-        participant::held::Invocation,
-        unreachable,
+        participant::{BadRecord, held::Invocation},
+        proofs::digest_of,
+        shared::Shared,
+        withheld::Unproved,
     },
 };
 
@@ -51,7 +50,7 @@ impl Branch {
     pub fn lets_call(&self, server: ServerId, within: Option<u64>) -> bool {
         match within {
             Some(call) => self.calls.is_for(call, server),
-            None => self.failure().is_none() && self.participants.is_voting(server),
+            None => self.failure().is_none() && self.participant.members().is_voting(server),
         }
     }
 
@@ -66,16 +65,16 @@ impl Branch {
             return Err(self.failure().cloned().unwrap_or_else(already_ended));
         }
         // A caller that was rolled back may not know that the owner has asked to commit, or whose id this is.
-        let is_stray = self.is_late && !call.late || self.chain.is_chained != call.is_chained();
-        if is_stray || !self.accounts.take(from, call) {
+        let is_stray = self.is_late() && !call.late || self.chain.is_chained() != call.is_chained();
+        if is_stray || !self.tree.take_call(from, call) {
             cx.out.count("stray_calls");
             return Err(already_ended());
         }
-        self.is_late |= call.late;
-        self.calls.lineages.expect(&call.lineage, &call.tasks);
-        if !planted!("calls-rest-on-nothing") {
-            call.rests_on.iter().for_each(|&it| self.rest_on(it));
+        if call.late {
+            self.stage.make_late();
         }
+        self.calls.lineages.expect(&call.lineage, &call.tasks);
+
         Ok(())
     }
 
@@ -146,7 +145,7 @@ impl Branch {
             return self.fail_call(cx, shared, caller, abort);
         }
         let Some(stamp) = self.track(cx, shared, caller, Callee::Peer(host)) else { return };
-        self.is_relied_on |= self.participants.is_any_two_phase();
+        self.participant.note_output();
         let call = peer::Call {
             call: stamp,
             txn: self.txn,
@@ -154,29 +153,29 @@ impl Branch {
             timeout_ms: self.timeout_ms(cx.now),
             service,
             payload,
-            late: self.is_late,
+            late: self.is_late(),
             news: None,
-            rests_on: self.rests_on.clone(),
+            rests_on: self.tree.rests_on().to_vec(),
             kind: kind.map(Into::into),
             redeems,
             confirms,
             audit,
             marks: cx.marks.of(self.txn),
-            is_chained: self.chain.is_chained.then_some(true),
+            is_chained: self.chain.is_chained().then_some(true),
             trace: self.observed.trace(),
             user: Some(self.user).filter(|&it| it != 0),
             lineage: self.calls.lineages.of(stamp.sequence).to_vec(),
             tasks: self.calls.lineages.tasks(stamp.sequence).to_vec(),
         };
-        let digest = self.accounts.make(host, &call);
+        let digest = self.tree.make_call(host, &call);
         self.calls.get_mut(stamp.sequence).expect("it was just tracked").digest = digest;
-        if self.is_late && !planted!("late-call-unproved") {
+        if self.is_late() && !planted!("late-call-unproved") {
             // The callee may have voted, and could not take this call back if this host forgot it.
-            self.pledge = shared.proofs.pledge(cx, digest);
+            self.withheld.pledge(cx, &mut shared.proofs, digest);
             return self.after_proof(cx, shared, Unproved::Call(host, call.into()));
         }
         if self.is_root() && !planted!("call-unlogged") {
-            self.pledge = shared.proofs.pledge(cx, digest);
+            self.withheld.pledge(cx, &mut shared.proofs, digest);
         }
         cx.send(host, call);
     }
@@ -206,16 +205,13 @@ impl Branch {
         } else {
             Ticket::default()
         };
-        if self.undelivered.is_empty() && shared.proofs.is_proved(ticket) {
-            return self.hold_or_deliver(cx, shared, invocation);
+        if let Some(invocation) = self.deliveries.pass(&shared.proofs, ticket, invocation) {
+            self.hold_or_deliver(cx, shared, invocation);
         }
-        self.undelivered.push_back((ticket, invocation));
     }
 
     pub(super) fn deliver_proved(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
-        while let Some((_, invocation)) =
-            self.undelivered.pop_front_if(|(ticket, _)| shared.proofs.is_proved(*ticket))
-        {
+        while let Some(invocation) = self.deliveries.poll_proved(&shared.proofs) {
             self.hold_or_deliver(cx, shared, invocation);
         }
     }
@@ -233,17 +229,16 @@ impl Branch {
 
     /// Whether more of its records are likely to need a proof within that time, and none of them waits for this one.
     pub fn expects_reply(&self, now: Time, within: Duration) -> bool {
-        self.undelivered.is_empty() && self.calls.expect_reply(now, within)
+        !self.deliveries.are_proving() && self.calls.expect_reply(now, within)
     }
 
     /// If the call is from a history that its caller has forgotten, an earlier vote may still commit. A store then
     /// starts again from its records, but a volatile one cannot. So before such a server is called again, each host
     /// on the call's way from the root proves that it waits for it, and so can no longer forget it unnoticed.
     pub fn deliver(&mut self, cx: &mut TxnContext, shared: &mut Shared, invocation: Invocation) {
-        let is_covered = |vote| self.participants.is_volatile_in(invocation.server, vote);
-        if self.is_late
+        if self.is_late()
             || self.has_stopped()
-            || !self.records.last_vote().is_some_and(is_covered)
+            || !self.participant.has_volatile_vote_of(invocation.server)
             || planted!("no-retraction")
         {
             return self.deliver_now(cx, shared, invocation);
@@ -252,13 +247,12 @@ impl Branch {
         let caller = Caller::Retraction(invocation.call);
         let origin = self.calls.get(invocation.call).and_then(|it| self.origin_of_call(it));
         let host = origin.map_or(self.txn.birth, |it| it.host);
-        self.retracting.push(invocation);
+        self.deliveries.await_retraction(invocation);
         self.call_peer(cx, shared, caller, host, Target::Confirmation(origin, None));
     }
 
     pub(super) fn handle_retracted(&mut self, cx: &mut TxnContext, shared: &mut Shared, call: u64) {
-        if let Some(at) = self.retracting.iter().position(|it| it.call == call) {
-            let invocation = self.retracting.remove(at);
+        if let Some(invocation) = self.deliveries.take_retracted(call) {
             self.deliver_now(cx, shared, invocation);
         }
     }
@@ -290,22 +284,21 @@ impl Branch {
         }
         let Invocation { txn, call, server, payload, bearer } = invocation;
         let stamp = shared.next_stamp();
-        self.participants.enlist(cx, server, stamp);
-        if self.participants.is_two_phase(server) {
-            self.rest_on(HostTerm { host: cx.config.host, term: stamp.term });
+        if self.participant.enlist(cx, server, stamp) {
+            self.tree.rest_on(HostTerm { host: cx.config.host, term: stamp.term });
         }
         let invoke = Invoke {
             call,
             txn,
             age: shared.clocks.age_here(cx.now, txn, self.age),
-            late: self.is_late,
+            late: self.is_late(),
             timeout_ms: Some(self.timeout_ms(cx.now)),
             tag: bearer.map(|(_, tag)| tag),
             marks: cx.marks.of(txn),
             is_last: payload.is_none().then_some(true),
             payload: payload.unwrap_or_default(),
             caution: None,
-            traceparent: self.traceparent(cx.config.host, call),
+            traceparent: self.observed.traceparent(txn, cx.config.host, call),
             callers: self.calls.lineages.callers(call),
             tasks: self.calls.lineages.tasks(call).to_vec(),
             has_lineage: Some(true),
@@ -323,19 +316,11 @@ impl Branch {
         server: ServerId,
         record: &Data,
     ) -> bool {
-        // A root's decision rests on the offers, as a vote does.
-        let is_bound = (self.is_bound || self.is_deciding()) && !planted!("record-after-vote");
-        match self.participants.note_record(server, record.lsn, is_bound) {
-            Some(false) => {
-                self.records.push(cx.config, record, !self.is_root());
-                return true;
-            }
-            Some(true) => {
-                self.fail(cx, shared, Abort::new(Reason::Vetoed, "a server wrote after its offer"))
-            }
-            None => {}
+        let result = self.participant.note_record(cx.config, server, record, self.is_deciding());
+        if let Err(BadRecord::AfterOffer) = result {
+            self.fail(cx, shared, Abort::new(Reason::Vetoed, "a server wrote after its offer"));
         }
-        false
+        result.is_ok()
     }
 
     /// Notes a call as outstanding, and gives it a stamp. None if the call has failed instead.
@@ -356,7 +341,7 @@ impl Branch {
         shared.calls.insert(stamp.sequence, self.txn);
         let is_callers =
             |it: &&CallChain| matches!(caller, Caller::Peer { host, .. } if host == it.host);
-        let digest = self.accounts.taken.iter().find(is_callers).map_or(0, |it| it.digest);
+        let digest = self.tree.accounts().taken.iter().find(is_callers).map_or(0, |it| it.digest);
         let is_parallel = self.calls.has_any_beside(caller);
         self.calls.lineages.add(cx.config.host, stamp.sequence, caller, is_parallel);
         self.calls.push(Call {
@@ -384,6 +369,18 @@ impl Branch {
         self.end_call(cx, shared, &call, None);
         self.moved_at = cx.now;
         Some(call)
+    }
+
+    /// A call is no longer outstanding, since it has been answered or the transaction aborts.
+    pub(super) fn end_call(
+        &mut self,
+        cx: &mut TxnContext,
+        shared: &mut Shared,
+        call: &Call,
+        abort: Option<&Abort>,
+    ) {
+        shared.calls.remove(&call.stamp.sequence);
+        self.observed.end_call(cx, self.txn, call, abort);
     }
 }
 

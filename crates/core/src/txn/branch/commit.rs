@@ -1,44 +1,28 @@
-//! The decision, and the outcome.
-//!
-//! The root forces one record, which names the ballots that count and holds their redo. A transaction that only
-//! read has nothing to force, so its end need only be proved. Either way no lock goes before that.
-//!
-//! The log names only the commits that take effect, and all of those are forced. So to whoever asks later, a reader
-//! is the same as an abort, and no loss of power can change that answer.
+//! The outcome: the root has its [coordinator](crate::txn::coordinator) decide, and the commit goes down the tree.
 //!
 //! Nobody acknowledges the outcome, since whoever misses it will ask.
 
 use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, HostId, Outcome, Reason, Vote,
-    local::Begun,
-    peer::{Commit, Finish, Heard},
-    record::{Decided, Part},
+    Abort, HostId, Outcome, Reason,
+    peer::{Commit, Heard},
+    record::Part,
 };
 
-use super::{Branch, Role, State, abort::Word, returns::forgotten_call};
+use super::{Branch, State};
 use crate::{
-    Time,
     context::TxnContext,
-    replica::Ticket,
-    txn::{Shared, already_ended, digest_of, participant::servers::Ending},
+    txn::{
+        causes::{already_ended, forgotten_call},
+        coordinator::{Coordinator, Work},
+        shared::Shared,
+        stop::Word,
+    },
 };
 
 /// Delayed servers only clean up, so they do not wait for ever on a host that is down.
 const LINGERING_TIME: Duration = Duration::from_secs(2);
-
-/// What a root that has decided to commit waits for.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Decision {
-    /// The force of the record that says so.
-    Logged(Ticket),
-    /// It only read, but the host's news must be forced: whoever overwrites what it has read must get that news, even
-    /// after a loss of power.
-    Forced(Ticket),
-    /// It only read, so a proof is enough.
-    Proved(Ticket),
-}
 
 impl Branch {
     /// Goes as far as the answers, proofs and forces so far allow.
@@ -48,95 +32,46 @@ impl Branch {
         match self.state {
             State::Preparing => self.conclude_round(cx, shared),
             State::Stopped(_) => self.advance_abort(cx, shared),
-            State::Deciding(Decision::Logged(force)) if force <= cx.log.forced() => {
-                let is_in_time = cx.log.outcome(self.txn) == Outcome::Committed;
-                self.conclude(cx, shared, is_in_time);
-            }
-            State::Deciding(Decision::Forced(force) | Decision::Proved(force))
-                if force <= cx.log.forced() =>
-            {
-                self.conclude(cx, shared, cx.log.term() == self.txn.term)
-            }
-            State::Deciding(Decision::Proved(proof)) if shared.proofs.is_proved(proof) => {
-                self.commit_at_root(cx)
-            }
+            State::Deciding => match self.role.coordinator().poll_outcome(cx, &shared.proofs) {
+                Outcome::Committed => self.commit_at_root(cx),
+                Outcome::Aborted => self.abort_too_late(cx, shared),
+                _ => {}
+            },
             _ => {}
         }
     }
 
     /// The root has every vote.
     pub(super) fn decide(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
-        let txn = self.txn;
-        if !self.is_accounted_for(cx) {
+        if !self.tree.is_accounted_for(cx.config.host) {
             let abort = forgotten_call(cx);
             return self.fail(cx, shared, abort);
         }
-        // Volatile changes need a durable decision too, or a root that died while telling them would leave a
-        // mix. So does a chained transaction, or a reader that asked would abort the next one. And the
-        // host of a one-phase server may have to ask.
-        let strongest = self.participants.strongest().max(self.ballots.strongest());
-        let has_changed =
-            strongest > if planted!("volatile-unlogged") { Vote::Volatile } else { Vote::ReadOnly };
-        let takes_effect = has_changed
-            || self.ballots.has_one_phase_server()
-            || self.chain.next.is_some() && !planted!("checkpoint-unlogged");
-        let digest = digest_of("end", (txn, cx.now.0));
-        if takes_effect || planted!("reader-is-logged") {
-            let receipt = self.receipt.filter(|_| !planted!("receipt-unlogged"));
-            cx.log.append(Decided { txn, parts: self.ballots.take_parts(txn), receipt });
-        }
-        let decision = if takes_effect {
-            Decision::Logged(shared.proofs.force(cx, txn))
-        } else if self.has_called() && !cx.is_news_forced() {
-            cx.log.pledge(digest);
-            Decision::Forced(shared.proofs.force(cx, txn))
-        } else {
-            let ticket = shared.proofs.pledge(cx, digest);
-            shared.proofs.await_proof(ticket, txn);
-            Decision::Proved(ticket)
+        let work = Work {
+            own_vote: self.participant.members().strongest(),
+            has_heir: self.chain.next().is_some(),
+            has_called: self.has_called(),
         };
-        self.enter(cx.now, State::Deciding(decision));
-        let is_done = match decision {
-            Decision::Logged(_) | Decision::Forced(_) => planted!("ack-before-force"),
-            Decision::Proved(_) => !cx.log.has_guardians() || planted!("reader-unconfirmed"),
-        };
-        if is_done {
+        self.enter(cx.now, State::Deciding);
+        if self.role.coordinator().decide(cx, &mut shared.proofs, self.tree.ballots_mut(), work) {
             self.commit_at_root(cx);
         }
     }
 
-    /// The decision is forced. But it may have reached the log only in a later term, where it is void.
-    fn conclude(&mut self, cx: &mut TxnContext, shared: &mut Shared, is_in_time: bool) {
-        if is_in_time {
-            return self.commit_at_root(cx);
-        }
+    /// The decision has reached the log only in a later term.
+    fn abort_too_late(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         cx.out.count("decisions_too_late");
         let abort =
             Abort::new(Reason::Failure, "its birth host lost the lead of its group while deciding");
-        self.announce(cx, shared, &abort, true);
+        self.role.coordinator().announce(cx, shared, &abort, true);
         self.abort(cx, shared, abort, Word::Forced);
     }
 
     fn commit_at_root(&mut self, cx: &mut TxnContext) {
-        let Role::Root(owner) = &mut self.role else { unreachable!("only a root decides") };
-        cx.out.count("commits");
-        let took = cx.now.since(Time(self.age));
-        cx.out.commit_times.record(took);
-        tracing::debug!(txn = %self.txn, took_us = took.as_micros() as u64, "committed");
-        match self.chain.next {
-            Some(next) => {
-                cx.out.count("heirs");
-                owner.tell(cx, |tag| Begun {
-                    tag,
-                    txn: next.txn,
-                    age: self.age,
-                    ..Begun::default()
-                });
-            }
-            None => owner.tell_outcome(cx, Outcome::Committed, None),
-        }
-        let is_any_delayed = self.participants.is_any_delayed() || self.ballots.is_any_delayed();
-        self.commit(cx, self.ballots.digests(), is_any_delayed);
+        self.role.coordinator().report_commit(cx, self.chain.next().map(|it| it.txn));
+        let is_any_delayed =
+            self.participant.members().is_any_delayed() || self.tree.ballots().is_any_delayed();
+        self.commit(cx, self.tree.ballots().digests(), is_any_delayed);
     }
 
     /// The superior says that the transaction has committed, with these ballots.
@@ -150,10 +85,10 @@ impl Branch {
         if self.superior() != Some(from) || self.is_committed() {
             return;
         }
-        match self.records.find_vote(&commit.ballots) {
+        match self.participant.find_vote(&commit.ballots) {
             // Only the birth group can say which of its records count.
             Some(position)
-                if self.participants.has_worked_since(position)
+                if self.participant.members().has_worked_since(position)
                     && !planted!("stray-work-commits") =>
             {
                 self.fail(cx, shared, already_ended());
@@ -165,21 +100,15 @@ impl Branch {
 
     /// The birth group says that the transaction has committed, and which parts of it the group still holds.
     pub fn obey_commit(&mut self, cx: &mut TxnContext, shared: &mut Shared, parts: &[Part]) {
-        let own = parts.iter().find(|part| part.host == cx.config.host && self.has_cast(cx, part));
+        let own = parts
+            .iter()
+            .find(|part| part.host == cx.config.host && self.participant.has_cast(cx, part));
         if let Some(part) = own {
-            self.participants.undo_after(cx, part);
+            self.participant.undo_after(cx, part);
         }
-        // A vote from a format before 8 has no name, and goes by the outcome alone.
-        let is_named = own.is_some() || self.is_recovered() && self.stamp.term == 0;
+        let is_named = own.is_some() || self.participant.has_nameless_vote();
         let ballots = parts.iter().filter_map(|part| part.digest).collect();
         self.take_commit(cx, shared, is_named, ballots, false);
-    }
-
-    fn has_cast(&self, cx: &TxnContext, part: &Part) -> bool {
-        part.name().is_some_and(|name| match self.role {
-            Role::Recovered => name.branch == self.stamp && cx.log.ledger().has_ballot(name),
-            _ => self.records.find_vote(&[name.digest]) == Some(name.position),
-        })
     }
 
     fn take_commit(
@@ -195,8 +124,12 @@ impl Branch {
             self.declare_dead(cx);
             self.drop_calls(cx, shared, &already_ended());
         }
-        let has_only_read = self.is_bound && !self.participants.need_outcome();
-        if is_named || has_only_read || self.is_bound && planted!("unnamed-branch-commits") {
+        let has_only_read =
+            self.participant.is_bound() && !self.participant.members().need_outcome();
+        if is_named
+            || has_only_read
+            || self.participant.is_bound() && planted!("unnamed-branch-commits")
+        {
             return self.commit(cx, ballots, delayed);
         }
         cx.out.count("unnamed_branches_aborted");
@@ -206,14 +139,10 @@ impl Branch {
 
     /// Tells the servers and the subordinates. If `delayed`, the superior waits to hear that this is done.
     pub(super) fn commit(&mut self, cx: &mut TxnContext, ballots: Vec<u32>, delayed: bool) {
-        let txn = self.txn;
         self.log_end(cx, true);
         self.enter(cx.now, State::Committed);
-        self.participants.tell(cx, self.ending(Outcome::Committed), delayed);
-        for below in &mut self.subordinates {
-            below.is_awaited = true;
-            cx.send(below.host, Commit { txn, delayed, ballots: ballots.clone(), news: None });
-        }
+        self.participant.commit(cx, self.chain.heir(), delayed);
+        self.tree.send_commit(cx, self.txn, &ballots, delayed);
         if delayed {
             self.deadline = cx.now + LINGERING_TIME;
             self.pass_on_heard(cx);
@@ -223,14 +152,14 @@ impl Branch {
     }
 
     pub fn handle_heard(&mut self, cx: &mut TxnContext, from: HostId) {
-        if self.is_committed() && self.take_answer(from) {
+        if self.is_committed() && self.tree.take_answer(from) {
             self.pass_on_heard(cx);
         }
     }
 
     fn pass_on_heard(&mut self, cx: &mut TxnContext) {
         match self.superior() {
-            _ if self.awaits_subordinates() => {}
+            _ if self.tree.awaits_subordinates() => {}
             Some(superior) => cx.send(superior, Heard { txn: self.txn }),
             None => self.finish(cx),
         }
@@ -245,38 +174,23 @@ impl Branch {
     /// Everyone has heard of the commit, or has had the time to: now the delayed servers do.
     pub(super) fn finish(&mut self, cx: &mut TxnContext) {
         if self.is_committed() {
-            self.participants.tell(cx, self.ending(Outcome::Committed), false);
-            self.subordinates
-                .iter()
-                .for_each(|below| cx.send(below.host, Finish { txn: self.txn }));
+            self.participant.commit(cx, self.chain.heir(), false);
+            self.tree.send_finish(cx, self.txn);
             self.enter(cx.now, State::Ended(None));
         }
     }
 
-    /// Needs no force: it comes before whatever depends on it in the same log, and if it is lost the
-    /// host asks again. At the root, a logged decision has already said it.
+    /// At the root, a logged decision has already said it.
     pub(super) fn log_end(&mut self, cx: &mut TxnContext, committed: bool) {
-        if !matches!(self.state, State::Deciding(Decision::Logged(_))) {
-            self.records.log_end(cx, self.txn, committed);
+        if !self.coordinator().is_some_and(Coordinator::has_logged_decision) {
+            self.participant.log_end(cx, committed);
         }
-    }
-
-    pub(super) fn ending(&self, outcome: Outcome) -> Ending {
-        Ending { txn: self.txn, outcome, reason: None, heir: self.heir() }
     }
 
     /// Whether any server, here or elsewhere, may have done work for it.
     pub(super) fn has_called(&self) -> bool {
-        !self.rests_on.is_empty()
-            || !self.participants.is_empty()
-            || self.callees_so_far().next().is_some()
-    }
-
-    /// The hosts that it has called, and the subordinates that it has inherited.
-    pub(super) fn callees_so_far(&self) -> impl Iterator<Item = HostId> {
-        let inherited = self.subordinates.iter().map(|below| below.host);
-        self.accounts
-            .callees()
-            .chain(inherited.filter(|&it| self.accounts.callees().all(|host| host != it)))
+        !self.tree.rests_on().is_empty()
+            || !self.participant.members().is_empty()
+            || self.tree.callees_so_far().next().is_some()
     }
 }

@@ -11,18 +11,16 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::{Branch, Target, returns::forgotten_call};
+use super::{Branch, Target};
 use crate::{
     context::TxnContext,
     txn::{
-        Shared,
         calls::{Call, Callee, Caller},
-        digest_of,
+        causes::forgotten_call,
+        proofs::digest_of,
+        shared::Shared,
     },
 };
-
-/// A branch that has seen more audits forgets them once it passes none on. That can only make it repeat one.
-const AUDITS_KEPT: usize = 4096;
 
 impl Branch {
     /// The owner or a handler wants to be sure of what it has read, without ending the transaction. This host and
@@ -32,7 +30,11 @@ impl Branch {
         cx.out.count("views_confirmed");
         let stamp = shared.next_stamp();
         // With the time, a handler that runs again after a rollback cannot make the same pledge.
-        self.pledge = shared.proofs.pledge(cx, digest_of("confirm", (self.txn, stamp, cx.now.0)));
+        self.withheld.pledge(
+            cx,
+            &mut shared.proofs,
+            digest_of("confirm", (self.txn, stamp, cx.now.0)),
+        );
         let audit = caller.within().map(|_| Audit {
             host: cx.config.host,
             number: stamp.sequence,
@@ -42,8 +44,8 @@ impl Branch {
         let towards_root = origin.map_or(self.txn.birth, |it| it.host);
         // With no call outstanding the tree is complete, and its links are known to work.
         let hosts = match self.is_root() && self.calls.is_empty() {
-            true => Vec::from_iter(self.subordinates.iter().map(|below| below.host)),
-            false => self.rests_on.iter().map(|it| it.host).chain([towards_root]).collect(),
+            true => Vec::from_iter(self.tree.subordinates()),
+            false => self.tree.rests_on().iter().map(|it| it.host).chain([towards_root]).collect(),
         };
         self.collect_confirmations(cx, shared, caller, hosts, origin, audit);
     }
@@ -63,7 +65,7 @@ impl Branch {
             self.calls.get(told.last).filter(is_it)
         };
         let is_forgotten =
-            |told| outstanding(told).is_none() && !self.accounts.has_confirmed(from, told);
+            |told| outstanding(told).is_none() && !self.tree.accounts().has_confirmed(from, told);
         if confirms.is_some_and(|it| outstanding(it).is_none())
             || audit.and_then(|it| it.taken).is_some_and(is_forgotten)
         {
@@ -71,8 +73,8 @@ impl Branch {
             return self.fail_call(cx, shared, caller, abort);
         }
         let Some(call) = confirms.and_then(outstanding) else {
-            let below = self.subordinates.iter().filter(|_| self.superior() == Some(from));
-            let hosts = below.map(|it| it.host).collect();
+            let hosts =
+                self.tree.subordinates().filter(|_| self.superior() == Some(from)).collect();
             return self.collect_confirmations(cx, shared, caller, hosts, None, audit);
         };
         let origin = self.origin_of(call.caller);
@@ -89,13 +91,7 @@ impl Branch {
         origin: Option<CallChain>,
         audit: Option<Audit>,
     ) {
-        if self.audits.len() > AUDITS_KEPT && self.calls.hosts().next().is_none() {
-            self.audits.clear();
-        }
-        if audit.is_some_and(|it| self.audits.insert((it.host, it.number))) {
-            hosts.extend(self.accounts.work_taken.iter().map(|it| it.host));
-            hosts.extend(self.accounts.confirmed.iter().map(|it| it.host));
-        }
+        hosts.extend(self.tree.spread_audit(audit, self.calls.hosts().next().is_none()));
         hosts.sort_unstable();
         hosts.dedup();
         // It stands for the confirmation until all the others have been made.
@@ -103,7 +99,8 @@ impl Branch {
         let Some(stamp) = self.track(cx, shared, caller, own) else { return };
         for host in hosts.into_iter().filter(|&host| Callee::Peer(host) != own) {
             if self.calls.get(stamp.sequence).is_some() && self.failure().is_none() {
-                let taken = self.accounts.work_taken.iter().copied().find(|it| it.host == host);
+                let taken =
+                    self.tree.accounts().work_taken.iter().copied().find(|it| it.host == host);
                 let audit = audit.map(|it| Audit { taken, ..it });
                 let target = Target::Confirmation(origin.filter(|it| it.host == host), audit);
                 self.call_peer(cx, shared, caller, host, target);

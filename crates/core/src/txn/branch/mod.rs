@@ -16,50 +16,41 @@
 //! - **A commit names the ballots that count.** A branch commits the work up to a ballot of its own that is
 //!   named, and otherwise aborts.
 //!
+//! A branch keeps only its state and its deadline. All else belongs to its parts, which it calls in the right order:
 //! [`calls`] grows the tree, [`returns`] brings the votes back, and [`voting`] asks for those that are missing.
 //! [`commit`] ends the transaction well and [`abort`] badly, and [`watch`] looks after one that stands still.
 
 mod abort;
 mod calls;
-mod chain;
+mod checkpoint;
 mod commit;
 mod confirm;
-mod identity;
-mod observed;
+mod describe;
 mod returns;
-mod timing;
 mod tokens;
 mod voting;
 mod watch;
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::time::Duration;
 
-use amalgam_wire::{
-    Abort, HostId, Lsn, Stamp, TxnId, inspect,
-    local::InDoubt,
-    peer::{
-        HostTerm, {self},
-    },
-};
+use amalgam_wire::{Abort, HostId, Stamp, TxnId, peer};
 
-use self::{
-    abort::Stop, chain::Chain, commit::Decision, observed::Observed, returns::Unproved,
-    timing::Timing, watch::Inquiry,
-};
-pub(super) use self::{calls::Target, identity::RECEIPTS_SINCE};
+pub(super) use self::calls::Target;
 use crate::{
     SessionId, Time,
     context::TxnContext,
     ledger::{News, Open},
-    replica::Ticket,
-    servers::{ServerId, Servers},
+    servers::ServerId,
     txn::{
-        calls::{Calls, accounts::Accounts, ballots::Ballots},
-        coordinator::owner::Owner,
-        participant::{held::Invocation, records::Records, servers::Participants},
+        calls::{Calls, tree::Tree},
+        causes::lost_its_part,
+        chain::Chain,
+        coordinator::{Coordinator, owner::Owner},
+        observed::Observed,
+        participant::{Participant, deliveries::Deliveries},
+        recovery::inquiry::Inquiry,
+        stop::Stop,
+        withheld::Withheld,
     },
 };
 
@@ -73,54 +64,27 @@ pub(super) struct Branch {
     age: u64,
     /// Who began it, on its birth host.
     pub user: u32,
-    role: Role,
-    /// It is kept when the owner has had its answer, or has handed the transaction over.
-    last_owner: Option<SessionId>,
-    state: State,
-    /// At the root: the [receipt](identity) of its owner's latest call.
-    receipt: Option<u64>,
     deadline: Time,
     arrived_at: Time,
     /// When it last made progress.
     moved_at: Time,
-    /// How long a server took over its last call, for the next return.
-    served_us: Option<u32>,
-    /// The last round of Prepare that it has seen.
-    round: u32,
-    /// That came straight from the root, which is not its superior.
-    is_distant: bool,
-    /// The owner has asked to commit, as far as this host knows. No new lock is taken after that.
-    is_late: bool,
-    /// It has sent a vote.
-    is_bound: bool,
-    /// What its servers have read under their locks may have left this branch.
-    is_relied_on: bool,
+    state: State,
+    stage: Stage,
 
+    /// A root has its [`Coordinator`] here.
+    role: Role,
+    participant: Participant,
     calls: Calls,
-    accounts: Accounts,
-    /// The [audits](confirm) that it has passed on.
-    audits: BTreeSet<(HostId, u64)>,
-    participants: Participants,
-    subordinates: Vec<Subordinate>,
-    ballots: Ballots,
-    records: Records,
-    /// The hosts whose locks its work may depend on, each with the term in which it granted them.
-    rests_on: Vec<HostTerm>,
-    /// The last entry that it has logged for its own sake, and what waits for such entries to be proved.
-    pledge: Ticket,
-    unproved: VecDeque<(Ticket, Unproved)>,
-    /// The calls for its servers that wait for a proof of this host.
-    undelivered: VecDeque<(Ticket, Invocation)>,
-    /// Those that wait for their callers' proofs, since they void a volatile vote.
-    retracting: Vec<Invocation>,
+    tree: Tree,
+    deliveries: Deliveries,
+    withheld: Withheld,
     inquiry: Inquiry,
-    chain: Chain,
-    timing: Timing,
-    observed: Observed,
+    pub chain: Chain,
+    pub observed: Observed,
 }
 
 enum Role {
-    Root(Owner),
+    Root(Coordinator),
     Subordinate {
         superior: HostId,
     },
@@ -136,22 +100,49 @@ enum State {
     Preparing,
     /// It has failed here, and runs no handlers. It may still have committed, if it is bound.
     Stopped(Box<Stop>),
-    /// The root has proposed to commit, and waits for a force or a proof. From here on only the log decides.
-    Deciding(Decision),
+    /// Its coordinator has proposed to commit. From here on only the log decides.
+    Deciding,
     /// It is kept for delayed servers, until everyone has heard.
     Committed,
     /// With the abort, unless it committed.
     Ended(Option<Box<Abort>>),
 }
 
+/// How far the whole transaction has come. It never goes back, even if the branch fails.
 #[derive(Clone, Copy)]
-struct Subordinate {
-    host: HostId,
-    stamp: Stamp,
-    /// It owes an answer to Prepare, or to a Commit that wants one.
-    is_awaited: bool,
-    /// It is far below the root, and counts as its subordinate only until it has answered Prepare.
-    is_distant: bool,
+enum Stage {
+    /// The owner is at work, as far as this host knows.
+    Early,
+    /// The owner has asked to commit. No new lock is taken after that.
+    Late {
+        /// The last round of Prepare that it has seen, or 0.
+        round: u32,
+        /// That came straight from the root, which is not its superior.
+        is_distant: bool,
+    },
+}
+
+impl Role {
+    /// For a step that only a root takes.
+    fn coordinator(&mut self) -> &mut Coordinator {
+        let Self::Root(coordinator) = self else { unreachable!("only a root coordinates") };
+        coordinator
+    }
+}
+
+impl Stage {
+    fn make_late(&mut self) {
+        if let Self::Early = self {
+            *self = Self::Late { round: 0, is_distant: false };
+        }
+    }
+
+    fn round(self) -> u32 {
+        match self {
+            Self::Early => 0,
+            Self::Late { round, .. } => round,
+        }
+    }
 }
 
 impl State {
@@ -159,7 +150,7 @@ impl State {
         use State::*;
         match self {
             Working | Preparing => true,
-            Stopped(_) | Deciding(_) => matches!(next, Committed | Ended(Some(_))),
+            Stopped(_) | Deciding => matches!(next, Committed | Ended(Some(_))),
             Committed => matches!(next, Ended(None)),
             Ended(_) => false,
         }
@@ -167,8 +158,9 @@ impl State {
 }
 
 impl Branch {
-    pub fn root(now: Time, txn: TxnId, age: u64, owner: SessionId, deadline: Time) -> Self {
-        Self::new(now, txn, txn.stamp(), age, Role::Root(Owner::Working(owner)), deadline)
+    pub fn root(now: Time, txn: TxnId, age: u64, owner: Owner, deadline: Time) -> Self {
+        let role = Role::Root(Coordinator::new(now, txn, age, owner));
+        Self::new(now, txn, txn.stamp(), age, role, deadline)
     }
 
     /// The host becomes a subordinate of the first that calls it.
@@ -177,7 +169,7 @@ impl Branch {
         let mut branch =
             Self::new(now, call.txn, stamp, call.age, Role::Subordinate { superior }, deadline);
         branch.user = call.user();
-        branch.chain.is_chained = call.is_chained();
+        branch.chain = Chain::joining(call.is_chained());
         branch.observed = Observed::joining(superior, call);
         branch
     }
@@ -186,50 +178,33 @@ impl Branch {
     pub fn recovered(cx: &mut TxnContext, txn: TxnId, open: &Open) -> Self {
         let stamp = open.branch.unwrap_or_default();
         let mut branch = Self::new(cx.now, txn, stamp, 0, Role::Recovered, cx.now);
-        (branch.is_bound, branch.is_late) = (true, true);
-        branch.participants = Participants::recovered(cx.servers, open);
-        branch.records = Records::recovered();
-        let abort = super::lost_its_part(cx.config.host);
+        branch.stage.make_late();
+        branch.participant = Participant::recovered(cx.servers, txn, open);
+        let abort = lost_its_part(cx.config.host);
         branch.send_objection(cx, &abort);
         branch.state = State::Stopped(Stop::new(cx.now, abort).into());
         branch
     }
 
     fn new(now: Time, txn: TxnId, stamp: Stamp, age: u64, role: Role, deadline: Time) -> Self {
-        let last_owner = if let Role::Root(owner) = &role { owner.session() } else { None };
         Self {
             txn,
             stamp,
             age,
             user: 0,
-            role,
-            last_owner,
-            state: State::Working,
-            receipt: None,
             deadline,
             arrived_at: now,
             moved_at: now,
-            served_us: None,
-            round: 0,
-            is_distant: false,
-            is_late: false,
-            is_bound: false,
-            is_relied_on: false,
+            state: State::Working,
+            stage: Stage::Early,
+            role,
+            participant: Participant::new(txn),
             calls: Calls::default(),
-            accounts: Accounts::default(),
-            audits: BTreeSet::new(),
-            participants: Participants::default(),
-            subordinates: Vec::new(),
-            ballots: Ballots::default(),
-            records: Records::default(),
-            rests_on: Vec::new(),
-            pledge: Ticket::default(),
-            unproved: VecDeque::new(),
-            undelivered: VecDeque::new(),
-            retracting: Vec::new(),
+            tree: Tree::default(),
+            deliveries: Deliveries::default(),
+            withheld: Withheld::default(),
             inquiry: Inquiry::default(),
             chain: Chain::default(),
-            timing: Timing::new(now),
             observed: Observed::default(),
         }
     }
@@ -237,6 +212,29 @@ impl Branch {
     fn enter(&mut self, now: Time, next: State) {
         assert!(self.state.may_become(&next), "{}: {:?} to {next:?}", self.txn, self.state);
         (self.state, self.moved_at) = (next, now);
+    }
+
+    /// Asserts, between two steps, that its parts agree with each other.
+    pub fn check(&self) {
+        let (txn, state, participant) = (self.txn, &self.state, &self.participant);
+        if let Some(coordinator) = self.coordinator() {
+            debug_assert!(!participant.is_bound(), "{txn}: a root has voted");
+            debug_assert_eq!(coordinator.is_collecting(), self.may_stop(), "{txn}: {state:?}");
+            debug_assert_eq!(coordinator.is_deciding(), self.is_deciding(), "{txn}: {state:?}");
+            debug_assert_eq!(coordinator.is_aborting(), self.has_stopped(), "{txn}: {state:?}");
+        }
+        let is_sound = match state {
+            State::Working => !participant.is_released(),
+            State::Preparing => self.stage.round() > 0 && !participant.is_released(),
+            // Only a root lets go before it ends.
+            State::Stopped(_) => {
+                self.withheld.is_empty() && (self.is_root() || !participant.is_released())
+            }
+            State::Deciding => self.is_root() && self.is_late() && self.calls.is_empty(),
+            State::Committed | State::Ended(None) => self.is_root() || participant.is_bound(),
+            State::Ended(Some(_)) => participant.is_released() && self.calls.is_empty(),
+        };
+        debug_assert!(is_sound, "{txn}: its parts disagree when {state:?}");
     }
 
     pub fn txn(&self) -> TxnId {
@@ -252,19 +250,18 @@ impl Branch {
     }
 
     pub fn is_late(&self) -> bool {
-        self.is_late
+        matches!(self.stage, Stage::Late { .. })
     }
 
     /// A server may wait for a lock as it votes, as PostgreSQL does for a deferred constraint.
     pub fn may_wait(&self) -> bool {
-        matches!((&self.state, self.is_late), (State::Working, false) | (State::Preparing, _))
+        matches!((&self.state, self.is_late()), (State::Working, false) | (State::Preparing, _))
     }
 
     /// The hosts that have been called, or asked to vote, and have not answered.
     pub fn callees(&self) -> impl Iterator<Item = HostId> {
         let is_voting = matches!(self.state, State::Preparing);
-        let voters = self.subordinates.iter().filter(move |below| is_voting && below.is_awaited);
-        self.calls.hosts().chain(voters.map(|below| below.host))
+        self.calls.hosts().chain(self.tree.awaited().filter(move |_| is_voting))
     }
 
     pub fn arrived_at(&self) -> Time {
@@ -286,21 +283,34 @@ impl Branch {
         }
     }
 
-    pub fn owner(&self) -> Option<&Owner> {
+    pub fn coordinator(&self) -> Option<&Coordinator> {
         match &self.role {
-            Role::Root(owner) => Some(owner),
+            Role::Root(coordinator) => Some(coordinator),
             _ => None,
         }
     }
 
+    pub fn coordinator_mut(&mut self) -> Option<&mut Coordinator> {
+        match &mut self.role {
+            Role::Root(coordinator) => Some(coordinator),
+            _ => None,
+        }
+    }
+
+    pub fn participant(&self) -> &Participant {
+        &self.participant
+    }
+
+    pub fn owner(&self) -> Option<Owner> {
+        self.coordinator().map(Coordinator::owner)
+    }
+
     pub fn last_owner(&self) -> Option<SessionId> {
-        self.last_owner
+        self.coordinator()?.last_owner()
     }
 
     pub fn set_owner(&mut self, owner: Owner) {
-        self.last_owner = owner.session().or(self.last_owner);
-        assert!(self.is_root(), "only a root has an owner");
-        self.role = Role::Root(owner);
+        self.role.coordinator().set_owner(owner);
     }
 
     pub fn is_recovered(&self) -> bool {
@@ -321,34 +331,20 @@ impl Branch {
 
     /// Whether this call of its own still waits for a proof.
     pub fn has_yet_to_send(&self, call: Stamp) -> bool {
-        self.unproved
-            .iter()
-            .any(|(_, it)| matches!(it, Unproved::Call(_, unsent) if unsent.call == call))
+        self.withheld.has_call(call)
     }
 
     pub fn is_deciding(&self) -> bool {
-        matches!(self.state, State::Deciding(_))
+        matches!(self.state, State::Deciding)
     }
 
     /// Whether the news says that it has lost a lock, or may have.
     pub fn is_doomed(&self, news: &News) -> bool {
-        news.is_dead(self.txn) || self.closed_term(news).is_some()
-    }
-
-    /// A host on whose locks it rests, and that has closed the term in which it granted them.
-    fn closed_term(&self, news: &News) -> Option<HostId> {
-        self.rests_on.iter().find(|it| it.term < news.term(it.host)).map(|it| it.host)
+        news.is_dead(self.txn) || self.tree.closed_term(news).is_some()
     }
 
     pub fn rests_on(&self, host: HostId) -> bool {
-        self.rests_on.iter().any(|it| it.host == host)
-    }
-
-    fn rest_on(&mut self, new: HostTerm) {
-        match self.rests_on.iter_mut().find(|known| known.host == new.host) {
-            Some(known) => known.term = known.term.min(new.term),
-            None => self.rests_on.push(new),
-        }
+        self.tree.rests_on().iter().any(|it| it.host == host)
     }
 
     /// Once it has ended: the abort, if there was one.
@@ -360,20 +356,13 @@ impl Branch {
     }
 
     pub fn has_participant(&self, server: ServerId) -> bool {
-        self.participants.contains(server)
-    }
-
-    pub fn first_record_of(&self, server: ServerId) -> Option<Lsn> {
-        self.participants.first_lsn(server)
+        self.participant.members().contains(server)
     }
 
     pub fn is_at_work_with_records_of(&self, server: ServerId) -> bool {
-        !self.is_late && self.failure().is_none() && self.participants.has_written(server)
-    }
-
-    /// Whether the server may not start again until this branch has ended.
-    pub fn keeps_closed(&self, server: ServerId) -> bool {
-        self.participants.keep_closed(server)
+        !self.is_late()
+            && self.failure().is_none()
+            && self.participant.members().has_written(server)
     }
 
     pub fn timeout_ms(&self, now: Time) -> u32 {
@@ -383,7 +372,7 @@ impl Branch {
     /// Why it can take no more work, if that is so.
     fn failure(&self) -> Option<&Abort> {
         match &self.state {
-            State::Stopped(stop) => Some(&stop.abort),
+            State::Stopped(stop) => Some(stop.abort()),
             _ => None,
         }
     }
@@ -393,24 +382,13 @@ impl Branch {
     pub fn is_in_doubt(&self) -> bool {
         match self.state {
             // The latest question may just be under way.
-            State::Working => self.is_bound && (self.is_late || self.inquiry.is_unanswered),
-            State::Stopped(_) => self.is_bound || self.is_root(),
-            State::Deciding(_) => true,
+            State::Working => {
+                self.participant.is_bound() && (self.is_late() || self.inquiry.is_unanswered())
+            }
+            State::Stopped(_) => self.participant.is_bound() || self.is_root(),
+            State::Deciding => true,
             _ => false,
         }
-    }
-
-    pub fn doubt(&self, now: Time) -> Option<InDoubt> {
-        let (txn, birth) = (self.txn, self.txn.birth);
-        let why = match self.state {
-            _ if !self.is_in_doubt() => return None,
-            _ if self.is_root() => "its decision is not yet on a majority of the replicas".into(),
-            _ if self.inquiry.is_open() => {
-                format!("neither host {birth} nor a majority of its replicas answers")
-            }
-            _ => format!("it has voted, and host {birth} is deciding"),
-        };
-        Some(InDoubt { txn, waited_ms: now.millis_since(self.moved_at), why })
     }
 
     /// When its first try began. The log does not keep that.
@@ -418,45 +396,6 @@ impl Branch {
         match self.role {
             Role::Recovered => self.moved_at,
             _ => Time(self.age).min(self.moved_at),
-        }
-    }
-
-    /// The branch as an operator sees it.
-    pub fn describe(&self, now: Time, servers: &Servers) -> inspect::Branch {
-        use inspect::{Phase, Polling};
-        let phase = match self.state {
-            State::Preparing => Phase::Voting,
-            State::Deciding(_) => Phase::Deciding,
-            State::Stopped(_) if self.is_root() => Phase::Deciding,
-            State::Committed | State::Ended(_) => Phase::Lingering,
-            _ if self.is_in_doubt() => Phase::Voted,
-            _ => Phase::Working,
-        };
-        let subordinate = |below: &Subordinate| {
-            let answered = if self.is_late { Polling::Agreed } else { Polling::NotAsked };
-            let polling = if below.is_awaited { Polling::Asked } else { answered };
-            inspect::Subordinate { host: below.host, polling: polling.into() }
-        };
-        inspect::Branch {
-            txn: self.txn,
-            superior: self.superior(),
-            recovered: self.is_recovered(),
-            phase: phase.into(),
-            age_ms: now.millis_since(self.began_at()),
-            still_ms: now.millis_since(self.moved_at),
-            timeout_ms: matches!(phase, Phase::Working | Phase::Voting)
-                .then(|| self.deadline.millis_since(now)),
-            vote: self.participants.strongest().max(self.ballots.strongest()).into(),
-            members: self.participants.describe(servers),
-            subordinates: self.subordinates.iter().map(subordinate).collect(),
-            called_servers: self.calls.servers().map(|it| servers[it].name.clone()).collect(),
-            called_hosts: self.calls.host_of_each().collect(),
-            tokens: self.calls.tokens() as u32,
-            proving: self.is_proving(),
-            owner: None,
-            label: self.observed.label(),
-            unanswered: self.inquiry.is_unanswered,
-            birth_group: Vec::new(),
         }
     }
 }

@@ -10,8 +10,8 @@ use crate::{
     SessionId,
     context::TxnContext,
     txn::{
-        Shared,
         calls::{Caller, Presented},
+        shared::Shared,
     },
 };
 

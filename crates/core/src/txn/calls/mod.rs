@@ -1,9 +1,13 @@
 //! The calls that a branch has outstanding. Each starts or ends on this host, or both.
+//!
+//! Calls to other hosts grow the [`tree`], which keeps the [`accounts`] of them and the [`ballots`] that they return.
+//! Other transports carry calls as [`tokens`].
 
 pub mod accounts;
 pub mod ballots;
 mod lineage;
 pub mod tokens;
+pub mod tree;
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map},

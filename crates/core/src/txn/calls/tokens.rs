@@ -27,7 +27,7 @@ use crate::{
     context::{TxnContext, Violation},
     peers::{Health, Urgency},
     servers::ServerId,
-    txn::{coordinator::owner::refuse, unreachable},
+    txn::{causes::unreachable, coordinator::owner::refuse},
 };
 
 const BEARERS_MAX: usize = 1 << 14;

@@ -13,7 +13,11 @@ use crate::{
     context::TxnContext,
     replica::Standing,
     servers::{Duty, ServerId},
-    txn::{already_ended, calls::Payload, coordinator::owner::refuse, not_open},
+    txn::{
+        calls::Payload,
+        causes::{already_ended, not_open},
+        coordinator::owner::refuse,
+    },
 };
 
 /// A call that is outstanding, and that its server has yet to hear of.

@@ -1,7 +1,7 @@
-//! What the log holds of one branch: its servers' records, and its votes.
+//! What the log holds of one branch: its servers' records, and whether they need an end.
 
 use amalgam_wire::{
-    Stamp, TxnId,
+    TxnId,
     record::{BallotName, Data, Ended, Prepared},
 };
 use prost::Message;
@@ -19,8 +19,6 @@ pub(crate) struct Records {
     redo: Vec<Data>,
     redo_bytes: usize,
     is_large: bool,
-    /// The position and the digest of each of its ballots that had a vote. Any of them may count.
-    votes: Vec<(Stamp, u32)>,
 }
 
 impl Records {
@@ -48,28 +46,6 @@ impl Records {
 
     pub fn is_empty(&self) -> bool {
         self.redo_bytes == 0
-    }
-
-    pub fn note_vote(&mut self, name: BallotName) {
-        self.votes.push((name.position, name.digest));
-    }
-
-    /// The position of the vote that has one of these digests.
-    pub fn find_vote(&self, digests: &[u32]) -> Option<Stamp> {
-        self.votes
-            .iter()
-            .rfind(|(_, digest)| digests.contains(digest))
-            .map(|&(position, _)| position)
-    }
-
-    /// The position of its first vote.
-    pub fn first_vote(&self) -> Option<Stamp> {
-        self.votes.first().map(|&(position, _)| position)
-    }
-
-    /// That of its last.
-    pub fn last_vote(&self) -> Option<Stamp> {
-        self.votes.last().map(|&(position, _)| position)
     }
 
     /// After this a restart finds the transaction in doubt, and keeps these servers closed until its end.

@@ -37,7 +37,7 @@ impl Untold {
     /// Holds back the abort, and all new work for the server.
     pub fn hold(&mut self, cx: &mut TxnContext, txn: TxnId, server: ServerId) {
         cx.servers.pause(server, txn);
-        cx.log.pledge(crate::txn::digest_of("abort", txn));
+        cx.log.pledge(crate::txn::proofs::digest_of("abort", txn));
         self.aborts.push(Waiting { txn, server, force: cx.log.force(), since: cx.now });
     }
 

@@ -25,7 +25,7 @@ use crate::{
     SessionId, Time,
     context::TxnContext,
     replica::Ticket,
-    txn::{coordinator::owner, digest_of, table::Table},
+    txn::{coordinator::owner, proofs::digest_of},
 };
 
 /// An outcome that should have come at once is asked for after this long.
@@ -35,6 +35,14 @@ const QUESTION_LIFE: Duration = Duration::from_millis(500);
 const QUESTIONS_MAX: usize = 1 << 16;
 const TXNS_PER_MESSAGE: usize = 4096;
 const VERDICTS_PER_MESSAGE: usize = 256;
+
+/// What the answers need of a host's running transactions.
+pub(crate) trait Branches {
+    /// What this host can say of a transaction by itself.
+    fn outcome(&self, cx: &TxnContext, txn: TxnId) -> Option<Outcome>;
+
+    fn has_branch(&self, txn: TxnId) -> bool;
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Asker {
@@ -94,7 +102,7 @@ impl Inquiries {
     pub fn ask_outcome(
         &mut self,
         cx: &mut TxnContext,
-        table: &Table,
+        table: &impl Branches,
         session: SessionId,
         ask: AskOutcome,
     ) {
@@ -117,7 +125,7 @@ impl Inquiries {
     pub fn handle_inquire(
         &mut self,
         cx: &mut TxnContext,
-        table: &Table,
+        table: &impl Branches,
         from: HostId,
         inquire: Inquire,
     ) {
@@ -148,7 +156,7 @@ impl Inquiries {
     }
 
     /// Answers the waiting questions about a group whose ledger has moved on.
-    pub fn answer_for(&mut self, cx: &mut TxnContext, table: &Table, group: HostId) {
+    pub fn answer_for(&mut self, cx: &mut TxnContext, table: &impl Branches, group: HostId) {
         if group != cx.config.host
             && cx.log.groups().leads(group)
             && cx
@@ -205,7 +213,12 @@ impl Inquiries {
     }
 
     /// What this host may say of a transaction at once.
-    fn verdict(&mut self, cx: &mut TxnContext, table: &Table, txn: TxnId) -> Option<Verdict> {
+    fn verdict(
+        &mut self,
+        cx: &mut TxnContext,
+        table: &impl Branches,
+        txn: TxnId,
+    ) -> Option<Verdict> {
         let outcome = self.outcome(cx, table, txn)?;
         if outcome != Outcome::Undecided {
             cx.learn_news_of(txn.birth);
@@ -224,7 +237,12 @@ impl Inquiries {
         })
     }
 
-    fn outcome(&mut self, cx: &mut TxnContext, table: &Table, txn: TxnId) -> Option<Outcome> {
+    fn outcome(
+        &mut self,
+        cx: &mut TxnContext,
+        table: &impl Branches,
+        txn: TxnId,
+    ) -> Option<Outcome> {
         let outcome = table.outcome(cx, txn)?;
         let is_from_memory =
             txn.birth == cx.config.host && cx.log.outcome(txn) == Outcome::Undecided;
@@ -233,7 +251,7 @@ impl Inquiries {
         }
         if outcome != Outcome::Aborted {
             // If this host has forgotten that it gave out the id, a poll finds it out.
-            if table.get(txn).is_none() {
+            if !table.has_branch(txn) {
                 cx.log.confirm();
             }
             return Some(outcome);

@@ -1,7 +1,11 @@
 //! What a new term finds in the log, and what the fence after a [gap](crate::fencing) brings.
+//!
+//! A branch that misses its outcome makes an [`inquiry`], which [`inquiries`] carry and answer. Old outcomes are
+//! [forgotten](forget).
 
 pub mod forget;
 pub mod inquiries;
+pub mod inquiry;
 mod questions;
 
 use std::collections::BTreeMap;
@@ -81,7 +85,7 @@ impl Manager {
         let named: BTreeMap<TxnId, &Part> = named.map(|part| (part.txn, part)).collect();
         let is_settled = |it: &Branch| {
             named.contains_key(&it.txn())
-                || it.has_voted_before(term) && groups.contains(&it.txn().birth)
+                || it.participant().has_voted_before(term) && groups.contains(&it.txn().birth)
         };
         self.step_all(cx, is_settled, |it, cx, shared| {
             it.obey_fence(cx, shared, named.get(&it.txn()).copied())

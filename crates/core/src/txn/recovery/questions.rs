@@ -17,7 +17,7 @@ use crate::{
     txn::{
         Manager,
         calls::{Callee, Caller},
-        not_open,
+        causes::not_open,
     },
 };
 

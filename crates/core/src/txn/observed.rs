@@ -6,16 +6,12 @@
 use amalgam_wire::{Abort, HostId, Traceparent, TxnId, peer};
 use siphasher::sip::SipHasher13;
 
-use super::Branch;
+use super::calls::{Call, Callee, Caller};
 use crate::{
     Time,
     context::TxnContext,
     observer::{Operation, Span},
     servers::ServerId,
-    txn::{
-        Shared,
-        calls::{Call, Callee, Caller},
-    },
 };
 
 /// In the place of a call's number, for the spans that are not calls.
@@ -23,7 +19,7 @@ const BRANCH: u64 = 0;
 const COMMIT: u64 = u64::MAX;
 
 #[derive(Clone, Default)]
-pub(super) struct Observed {
+pub(crate) struct Observed {
     label: Option<Box<str>>,
     /// Of the branch's own span, if the transaction is traced.
     parent: Option<Box<Traceparent>>,
@@ -47,31 +43,28 @@ impl Observed {
     pub fn label(&self) -> Option<String> {
         self.label.as_deref().map(Into::into)
     }
-}
 
-impl Branch {
     /// Takes what the owner has said in its request to begin.
     pub fn annotate(&mut self, label: Option<&str>, traceparent: Option<&str>) {
-        self.observed.label = label.filter(|it| !it.is_empty()).map(Into::into);
-        self.observed.parent = traceparent.and_then(Traceparent::parse).map(Box::new);
+        self.label = label.filter(|it| !it.is_empty()).map(Into::into);
+        self.parent = traceparent.and_then(Traceparent::parse).map(Box::new);
     }
 
     /// For the handler of this call.
-    pub(super) fn traceparent(&self, host: HostId, call: u64) -> Option<String> {
-        let trace = self.observed.parent.as_ref()?.trace;
-        Some(Traceparent { trace, span: span_id(self.txn, host, call) }.to_string())
+    pub fn traceparent(&self, txn: TxnId, host: HostId, call: u64) -> Option<String> {
+        let trace = self.parent.as_ref()?.trace;
+        Some(Traceparent { trace, span: span_id(txn, host, call) }.to_string())
     }
 
     /// A call is no longer outstanding, since it has been answered or the transaction aborts.
-    pub(super) fn end_call(
+    pub fn end_call(
         &mut self,
         cx: &mut TxnContext,
-        shared: &mut Shared,
+        txn: TxnId,
         call: &Call,
         abort: Option<&Abort>,
     ) {
-        shared.calls.remove(&call.stamp.sequence);
-        let Observed { parent, first_server, more_servers, .. } = &mut self.observed;
+        let Observed { parent, first_server, more_servers, .. } = self;
         if let Callee::Server(server) = call.callee {
             cx.observer.note_call(server, cx.now.since(call.since));
             if *first_server.get_or_insert(server) != server && !more_servers.contains(&server) {
@@ -84,51 +77,56 @@ impl Branch {
             Caller::Token(call) => (cx.config.host, call.sequence),
             caller => (cx.config.host, caller.within().unwrap_or(BRANCH)),
         };
-        let parent = Traceparent { trace, span: span_id(self.txn, host, outer) };
+        let parent = Traceparent { trace, span: span_id(txn, host, outer) };
         let operation = match call.callee {
             Callee::Server(server) => Operation::Handler(cx.servers[server].name.clone()),
             Callee::Peer(host) => Operation::Call(host),
             Callee::Token(..) => Operation::Request,
         };
-        self.end_span(cx, parent, (call.stamp.sequence, operation), call.since, abort);
+        end_span(cx, txn, parent, (call.stamp.sequence, operation), call.since, abort);
     }
 
-    /// To be called once, when the branch has ended.
-    pub fn observe_end(&self, cx: &mut TxnContext) {
-        let Observed { parent, first_server, more_servers, .. } = &self.observed;
-        let abort = self.end().flatten();
-        if let Some(abort) = abort {
-            first_server
-                .iter()
-                .chain(more_servers)
-                .for_each(|&it| cx.observer.note_abort(it, abort));
-        }
-        let Some(&parent) = parent.as_deref() else { return };
-        if !self.is_root() {
-            return self.end_span(cx, parent, (BRANCH, Operation::Branch), self.arrived_at, abort);
-        }
-        if self.is_late {
-            let own = Traceparent { span: span_id(self.txn, cx.config.host, BRANCH), ..parent };
-            self.end_span(cx, own, (COMMIT, Operation::Commit), self.timing.work_ended_at(), abort);
-        }
-        let operation = Operation::Transaction(self.observed.label());
-        self.end_span(cx, parent, (BRANCH, operation), self.arrived_at, abort);
-    }
-
-    #[cold]
-    fn end_span(
+    /// To be called once, when the branch has ended. A root that was asked to commit says when that was.
+    pub fn end_branch(
         &self,
         cx: &mut TxnContext,
-        parent: Traceparent,
-        (number, operation): (u64, Operation),
-        start: Time,
+        txn: TxnId,
+        arrived_at: Time,
+        commit_at: Option<Time>,
         abort: Option<&Abort>,
     ) {
-        let (txn, id) = (self.txn, span_id(self.txn, cx.config.host, number));
-        let mut abort = abort.cloned();
-        abort.iter_mut().for_each(Abort::abridge);
-        cx.observer.note_span(Span { parent, id, txn, operation, start, end: cx.now, abort });
+        if let Some(abort) = abort {
+            self.first_server
+                .iter()
+                .chain(&self.more_servers)
+                .for_each(|&it| cx.observer.note_abort(it, abort));
+        }
+        let Some(&parent) = self.parent.as_deref() else { return };
+        if let Some(commit_at) = commit_at {
+            let own = Traceparent { span: span_id(txn, cx.config.host, BRANCH), ..parent };
+            end_span(cx, txn, own, (COMMIT, Operation::Commit), commit_at, abort);
+        }
+        let operation = match txn.birth == cx.config.host {
+            true => Operation::Transaction(self.label()),
+            false => Operation::Branch,
+        };
+        end_span(cx, txn, parent, (BRANCH, operation), arrived_at, abort);
     }
+}
+
+#[cold]
+fn end_span(
+    cx: &mut TxnContext,
+    txn: TxnId,
+    parent: Traceparent,
+    (number, operation): (u64, Operation),
+    start: Time,
+    abort: Option<&Abort>,
+) {
+    let id = span_id(txn, cx.config.host, number);
+    let mut abort = abort.cloned();
+    abort.iter_mut().for_each(Abort::abridge);
+    cx.observer.note_span(Span { parent, id, txn, operation, start, end: cx.now, abort });
 }
 
 /// All releases must agree on this, since they trace together during an upgrade. Zero is no valid id.

@@ -11,34 +11,16 @@
 
 use amalgam_wire::local::Begun;
 
-use super::{Branch, Unproved};
-use crate::{
-    SessionId,
-    context::TxnContext,
-    txn::{Shared, coordinator::owner::Owner, digest_of},
-};
+use super::{Coordinator, owner::Owner};
+use crate::context::TxnContext;
 
 /// The protocol from which all replicas understand a decision's receipt.
-pub(in crate::txn) const RECEIPTS_SINCE: u32 = 12;
+pub(crate) const RECEIPTS_SINCE: u32 = 12;
 
-impl Branch {
-    /// Answers the request to begin, once the id is proved.
-    pub fn prove_id(
-        &mut self,
-        cx: &mut TxnContext,
-        shared: &mut Shared,
-        session: SessionId,
-        tag: u64,
-    ) {
-        cx.out.count("begins_proved");
-        self.set_owner(Owner::Beginning { session, tag });
-        // With the time, two histories cannot make the same pledge.
-        self.pledge = shared.proofs.pledge(cx, digest_of("begin", (self.txn, cx.now.0)));
-        self.after_proof(cx, shared, Unproved::Begin);
-    }
-
-    pub(super) fn show_id(&mut self, cx: &mut TxnContext) {
-        if let Some(&Owner::Beginning { session, tag }) = self.owner() {
+impl Coordinator {
+    /// The id is proved, so the request to begin can be answered.
+    pub fn show_id(&mut self, cx: &mut TxnContext) {
+        if let Owner::Beginning { session, tag } = self.owner {
             self.set_owner(Owner::Working(session));
             cx.notify(session, self.begun(tag));
         }
@@ -53,5 +35,9 @@ impl Branch {
     /// history can commit with it.
     pub fn set_receipt(&mut self, receipt: u64) {
         self.receipt = Some(receipt);
+    }
+
+    pub fn receipt(&self) -> Option<u64> {
+        self.receipt
     }
 }

@@ -2,9 +2,7 @@
 
 use amalgam_wire::{
     Abort, Lsn, Outcome, Reason, Stamp, Style, TxnId, Vote,
-    inspect::{
-        Polling, {self},
-    },
+    inspect::{self, Polling},
     local::{Bequeath, End, Interrupt, Prepare},
     record::{Part, RecordName, Voided},
 };
@@ -17,8 +15,8 @@ use crate::{
 };
 
 #[derive(Default)]
-pub(crate) struct Participants {
-    list: Vec<Participant>,
+pub(crate) struct Members {
+    list: Vec<Member>,
     /// Of all the votes so far, also of those who have left.
     strongest: Option<Vote>,
     /// One of them, or of those who have left, insists on plain two-phase commit.
@@ -27,7 +25,7 @@ pub(crate) struct Participants {
     is_any_volatile: bool,
 }
 
-struct Participant {
+struct Member {
     server: ServerId,
     style: Style,
     standing: Standing,
@@ -60,7 +58,7 @@ enum Standing {
     Voted,
 }
 
-/// What participants are told. With an undecided outcome, only that they may let go.
+/// What members are told. With an undecided outcome, only that they may let go.
 #[derive(Clone, Copy)]
 pub(crate) struct Ending {
     pub txn: TxnId,
@@ -70,14 +68,14 @@ pub(crate) struct Ending {
     pub heir: Option<TxnId>,
 }
 
-impl Participants {
+impl Members {
     /// Those that have records of a transaction which is in doubt, or that are closed for its sake.
     pub fn recovered(servers: &mut Servers, open: &Open) -> Self {
         let mut all = Self { strongest: Some(Vote::Recoverable), ..Self::default() };
         for name in open.records.keys().chain(&open.closed) {
             let server = servers.intern(name);
             if !all.contains(server) {
-                let mut participant = Participant::new(server, Style::TwoPhase);
+                let mut participant = Member::new(server, Style::TwoPhase);
                 participant.standing = Standing::Voted;
                 participant.first_lsn = open.records.get(name).and_then(|it| it.front().copied());
                 participant.last_lsn = open.records.get(name).and_then(|it| it.back().copied());
@@ -99,7 +97,7 @@ impl Participants {
             Some(known) if known.is_voting() => known.standing = Standing::Overtaken,
             Some(known) => known.standing = Standing::Working,
             None if server.style == Style::Stateless => {}
-            None => self.list.push(Participant::new(id, server.style)),
+            None => self.list.push(Member::new(id, server.style)),
         }
         self.find(id)
             .into_iter()
@@ -109,7 +107,7 @@ impl Participants {
     /// Notes a record of the server's. True if its offer stood, and None if it may not write at all.
     pub fn note_record(&mut self, server: ServerId, lsn: Lsn, is_bound: bool) -> Option<bool> {
         let may_write =
-            |it: &&mut Participant| it.style == Style::TwoPhase && it.standing != Standing::Voted;
+            |it: &&mut Member| it.style == Style::TwoPhase && it.standing != Standing::Voted;
         let writer = self.find(server).filter(may_write)?;
         let has_offered = matches!(writer.standing, Standing::Offered(_));
         if has_offered && is_bound {
@@ -136,7 +134,7 @@ impl Participants {
 
     pub fn take_offer(&mut self, server: ServerId, vote: Vote, locks_are_logged: bool) {
         let may_offer =
-            |it: &&mut Participant| it.style == Style::TwoPhase && it.standing == Standing::Working;
+            |it: &&mut Member| it.style == Style::TwoPhase && it.standing == Standing::Working;
         if let Some(voter) = self.find(server).filter(may_offer) {
             let vote = voter.strength(vote);
             voter.standing = Standing::Offered(vote);
@@ -154,9 +152,8 @@ impl Participants {
 
     /// At the root, whose decision needs no more than the offers. Nobody lets go yet.
     pub fn bind_offers(&mut self) {
-        let has_changed = |it: &&mut Participant| {
-            matches!(it.standing, Standing::Offered(_)) && !it.has_only_read()
-        };
+        let has_changed =
+            |it: &&mut Member| matches!(it.standing, Standing::Offered(_)) && !it.has_only_read();
         self.list.iter_mut().filter(has_changed).for_each(|it| it.standing = Standing::Voted);
     }
 
@@ -202,7 +199,7 @@ impl Participants {
 
     /// Tells them that the transaction is over, except perhaps for the delayed ones.
     pub fn tell(&mut self, cx: &mut TxnContext, ending: Ending, keeps_delayed: bool) {
-        let is_told = |it: &mut Participant| !(keeps_delayed && it.style == Style::Delayed);
+        let is_told = |it: &mut Member| !(keeps_delayed && it.style == Style::Delayed);
         self.list.extract_if(.., is_told).for_each(|it| it.tell(cx, ending));
     }
 
@@ -282,13 +279,13 @@ impl Participants {
 
     /// The last record of each that has written.
     pub fn last_records(&self, servers: &Servers) -> Vec<RecordName> {
-        let name = |it: &Participant| {
+        let name = |it: &Member| {
             Some(RecordName { lsn: it.last_lsn?, server: servers[it.server].name.clone() })
         };
         self.list.iter().filter_map(name).collect()
     }
 
-    /// The participants of the next transaction in a chain. Their locks are not in its records.
+    /// The members of the next transaction in a chain. Their locks are not in its records.
     pub fn bequeath(&mut self, cx: &TxnContext) -> Result<Self, Abort> {
         let mut heirs = Self::default();
         for voter in self.list.iter_mut().filter(|it| it.style == Style::TwoPhase) {
@@ -332,7 +329,7 @@ impl Participants {
 
     /// The servers that a restart must keep closed. Once it is late, locks that are not logged may go.
     pub fn unlogged(&self, servers: &Servers, is_late: bool) -> Vec<String> {
-        let has_unlogged = |it: &Participant| it.style == Style::TwoPhase && !it.locks_are_logged;
+        let has_unlogged = |it: &Member| it.style == Style::TwoPhase && !it.locks_are_logged;
         let closed = self.list.iter().filter(|it| it.is_closed || !is_late && has_unlogged(it));
         closed.map(|it| servers[it.server].name.clone()).collect()
     }
@@ -373,7 +370,7 @@ impl Participants {
     }
 
     pub fn is_voting(&self, server: ServerId) -> bool {
-        self.any_as(server, Participant::is_voting)
+        self.any_as(server, Member::is_voting)
     }
 
     pub fn has_voted(&self, server: ServerId) -> bool {
@@ -385,7 +382,7 @@ impl Participants {
     }
 
     pub fn is_any_voting(&self) -> bool {
-        self.list.iter().any(Participant::is_voting)
+        self.list.iter().any(Member::is_voting)
     }
 
     /// An immediate server has yet to be told that the commit has begun, which takes a Prepare.
@@ -419,7 +416,7 @@ impl Participants {
     }
 
     pub fn describe(&self, servers: &Servers) -> Vec<inspect::Member> {
-        let describe = |it: &Participant| {
+        let describe = |it: &Member| {
             let polling = match it.standing {
                 Standing::Working | Standing::Offered(_) => Polling::NotAsked,
                 Standing::Asked | Standing::Overtaken => Polling::Asked,
@@ -431,16 +428,16 @@ impl Participants {
         self.list.iter().map(describe).collect()
     }
 
-    fn find(&mut self, server: ServerId) -> Option<&mut Participant> {
+    fn find(&mut self, server: ServerId) -> Option<&mut Member> {
         self.list.iter_mut().find(|it| it.server == server)
     }
 
-    fn any_as(&self, server: ServerId, holds: impl Fn(&Participant) -> bool) -> bool {
+    fn any_as(&self, server: ServerId, holds: impl Fn(&Member) -> bool) -> bool {
         self.list.iter().any(|it| it.server == server && holds(it))
     }
 }
 
-impl Participant {
+impl Member {
     fn new(server: ServerId, style: Style) -> Self {
         Self {
             server,
