@@ -10,15 +10,14 @@
 use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, HostId, Reason, Wait,
-    peer::{self, Cancel, Objection, Return},
+    Abort, HostId, Reason, peer,
+    peer::{Cancel, Objection, Return},
 };
 
 use super::{Branch, Role, State};
 use crate::{
-    SessionId, Time,
+    Time,
     context::TxnContext,
-    servers::ServerId,
     txn::{
         calls::{Call, Callee, Caller},
         causes::{lost_its_part, not_open, unknown_cause},
@@ -70,8 +69,7 @@ impl Branch {
     ) {
         self.note_cause(&abort);
         self.stop(cx, shared, abort, None, true);
-        if self.untrack(cx, shared, call.stamp.sequence, |_| true).is_some()
-            && !planted!("refusal-is-final")
+        if self.untrack(cx, shared, call.stamp.sequence).is_some() && !planted!("refusal-is-final")
         {
             self.declare_dead(cx);
         }
@@ -166,7 +164,7 @@ impl Branch {
     }
 
     /// `caller` has a call that is not outstanding, and is owed its answer too.
-    fn stop(
+    pub(super) fn stop(
         &mut self,
         cx: &mut TxnContext,
         shared: &mut Shared,
@@ -236,18 +234,10 @@ impl Branch {
         self.deliveries.give_up(cx);
         callers
             .extend(self.withheld.give_up().map(|caller| (shared.next_stamp().sequence, caller)));
-        for call in std::mem::take(&mut self.calls) {
-            // A confirmation makes several calls, and is answered once, after all of them.
-            let may_repeat = matches!(call.caller, Caller::Confirmer { .. } | Caller::Peer { .. });
-            match may_repeat.then(|| callers.iter_mut().find(|it| it.1 == call.caller)).flatten() {
-                Some((sequence, _)) => *sequence = call.stamp.sequence.min(*sequence),
-                None => callers.push((call.stamp.sequence, call.caller)),
-            }
-            if !is_final && matches!(call.callee, Callee::Peer(host) if host != cx.config.host) {
-                self.calls.push(call);
-            } else {
-                self.end_call(cx, shared, &call, Some(abort));
-            }
+        let own = cx.config.host;
+        let stays = |it: &Call| !is_final && matches!(it.callee, Callee::Peer(host) if host != own);
+        for call in self.calls.cancel(callers, stays) {
+            self.end_call(cx, shared, &call, Some(abort));
         }
     }
 
@@ -414,72 +404,5 @@ impl Branch {
             cx.out.count("declared_dead");
             cx.declare_dead(self.txn);
         }
-    }
-
-    /// A local server aborts for a reason of its own. A vote that it was asked for cannot be taken back.
-    pub fn handle_quit(
-        &mut self,
-        cx: &mut TxnContext,
-        shared: &mut Shared,
-        server: ServerId,
-        abort: Abort,
-    ) {
-        // A stateless server is no participant, and has a part only while it is being called.
-        if !self.participant.members().may_quit(server) && !self.calls.is_calling(server) {
-            return;
-        }
-        // The detector too takes a server's word about its own locks, but about nothing else.
-        let is_own =
-            |wait: &Wait| wait.host == cx.config.host && wait.server == cx.servers[server].name;
-        let could_know = (self.calls.is_calling(server)
-            || self.participant.members().is_voting(server))
-            && abort.cycle.first().is_some_and(|wait| wait.waiter == self.txn)
-            && abort.cycle.iter().all(is_own);
-        let abort = match abort.reason() {
-            Reason::Deadlock if !could_know && !planted!("server-says-deadlock") => {
-                Abort::new(Reason::Conflict, abort.detail)
-            }
-            _ => abort,
-        };
-        // Its locks may be gone already, as PostgreSQL's are.
-        self.lose_locks(cx, shared, server, abort);
-    }
-
-    /// A server's process has gone, and its locks with it.
-    pub fn handle_server_lost(
-        &mut self,
-        cx: &mut TxnContext,
-        shared: &mut Shared,
-        (session, server): (SessionId, ServerId),
-    ) {
-        // A vote that answers Prepare comes after the last lock was taken anywhere, and after any heir has
-        // its own hold on them. So it needs no locks but those that are logged.
-        let has_answered = self.participant.is_bound()
-            && self.participant.members().has_voted(server)
-            && !matches!(self.state, State::Preparing);
-        if self.calls.involve(session, server)
-            || self.participant.members().is_two_phase(server) && !has_answered
-        {
-            self.participant.note_locks_lost(cx, server);
-            let (name, host) = (&cx.servers[server].name, cx.config.host);
-            let abort = Abort::lost(host, format!("{name:?} on host {host} has gone"));
-            self.lose_locks(cx, shared, server, abort);
-        }
-        self.participant.forget(server);
-    }
-
-    fn lose_locks(
-        &mut self,
-        cx: &mut TxnContext,
-        shared: &mut Shared,
-        server: ServerId,
-        abort: Abort,
-    ) {
-        let had_locks = self.participant.members().is_two_phase(server);
-        self.stop(cx, shared, abort, None, true);
-        if had_locks && self.participant.is_relied_on() && !planted!("lost-locks-make-no-news") {
-            self.declare_dead(cx);
-        }
-        self.advance_abort(cx, shared);
     }
 }

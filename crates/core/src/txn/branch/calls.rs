@@ -10,25 +10,19 @@
 use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, Answer, HostId, Marks, Reason, Stamp, Style,
-    local::Invoke,
-    peer::{self, Audit, CallChain, CallKind, HostTerm},
-    record::Data,
+    Abort, Answer, HostId, Marks, Reason, Stamp, peer,
+    peer::{Audit, CallChain, CallKind},
 };
 use bytes::Bytes;
 
 use super::{Branch, State};
 use crate::{
-    Recipient, SessionId, Time,
+    Recipient, Time,
     context::TxnContext,
-    replica::Ticket,
-    servers::{Duty, ServerId},
+    servers::ServerId,
     txn::{
         calls::{Call, Callee, Caller, Payload},
-        causes::{already_ended, lost_its_part, unreachable},
-        coordinator::owner::refuse,
-        participant::{BadRecord, held::Invocation},
-        proofs::digest_of,
+        causes::{already_ended, unreachable},
         shared::Shared,
         withheld::Unproved,
     },
@@ -74,7 +68,6 @@ impl Branch {
             self.stage.make_late();
         }
         self.calls.lineages.expect(&call.lineage, &call.tasks);
-
         Ok(())
     }
 
@@ -168,7 +161,7 @@ impl Branch {
             tasks: self.calls.lineages.tasks(stamp.sequence).to_vec(),
         };
         let digest = self.tree.make_call(host, &call);
-        self.calls.get_mut(stamp.sequence).expect("it was just tracked").digest = digest;
+        self.calls.note_sent(stamp, digest);
         if self.is_late() && !planted!("late-call-unproved") {
             // The callee may have voted, and could not take this call back if this host forgot it.
             self.withheld.pledge(cx, &mut shared.proofs, digest);
@@ -180,147 +173,9 @@ impl Branch {
         cx.send(host, call);
     }
 
-    /// Calls a server of this host.
-    pub fn invoke(
-        &mut self,
-        cx: &mut TxnContext,
-        shared: &mut Shared,
-        caller: Caller,
-        server: ServerId,
-        payload: Payload,
-        bearer: Option<(SessionId, u64)>,
-    ) {
-        let Some(stamp) = self.track(cx, shared, caller, Callee::Server(server)) else {
-            let abort =
-                self.failure().or(self.end().flatten()).cloned().unwrap_or_else(already_ended);
-            return bearer.into_iter().for_each(|(to, tag)| refuse(cx, to, tag, abort.clone()));
-        };
-        let invocation =
-            Invocation { txn: self.txn, call: stamp.sequence, server, payload, bearer };
-        // Only the guardians know whether a standby has taken the service over. Other calls just keep their order.
-        let ticket = if cx.servers[server].duty != Duty::Plain && !is_outdated(cx, server) {
-            let ticket = shared.proofs.pledge(cx, digest_of("call", (self.txn, stamp, cx.now.0)));
-            shared.proofs.await_proof(ticket, self.txn);
-            ticket
-        } else {
-            Ticket::default()
-        };
-        if let Some(invocation) = self.deliveries.pass(&shared.proofs, ticket, invocation) {
-            self.hold_or_deliver(cx, shared, invocation);
-        }
-    }
-
-    pub(super) fn deliver_proved(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
-        while let Some(invocation) = self.deliveries.poll_proved(&shared.proofs) {
-            self.hold_or_deliver(cx, shared, invocation);
-        }
-    }
-
-    fn hold_or_deliver(
-        &mut self,
-        cx: &mut TxnContext,
-        shared: &mut Shared,
-        invocation: Invocation,
-    ) {
-        if let Some(invocation) = shared.held.pass(cx, invocation) {
-            self.deliver(cx, shared, invocation);
-        }
-    }
-
     /// Whether more of its records are likely to need a proof within that time, and none of them waits for this one.
     pub fn expects_reply(&self, now: Time, within: Duration) -> bool {
         !self.deliveries.are_proving() && self.calls.expect_reply(now, within)
-    }
-
-    /// If the call is from a history that its caller has forgotten, an earlier vote may still commit. A store then
-    /// starts again from its records, but a volatile one cannot. So before such a server is called again, each host
-    /// on the call's way from the root proves that it waits for it, and so can no longer forget it unnoticed.
-    pub fn deliver(&mut self, cx: &mut TxnContext, shared: &mut Shared, invocation: Invocation) {
-        if self.is_late()
-            || self.has_stopped()
-            || !self.participant.has_volatile_vote_of(invocation.server)
-            || planted!("no-retraction")
-        {
-            return self.deliver_now(cx, shared, invocation);
-        }
-        cx.out.count("votes_retracted");
-        let caller = Caller::Retraction(invocation.call);
-        let origin = self.calls.get(invocation.call).and_then(|it| self.origin_of_call(it));
-        let host = origin.map_or(self.txn.birth, |it| it.host);
-        self.deliveries.await_retraction(invocation);
-        self.call_peer(cx, shared, caller, host, Target::Confirmation(origin, None));
-    }
-
-    pub(super) fn handle_retracted(&mut self, cx: &mut TxnContext, shared: &mut Shared, call: u64) {
-        if let Some(invocation) = self.deliveries.take_retracted(call) {
-            self.deliver_now(cx, shared, invocation);
-        }
-    }
-
-    fn check_server(&self, cx: &TxnContext, id: ServerId) -> Result<(), Abort> {
-        let (server, host) = (&cx.servers[id], cx.config.host);
-        if server.duty == Duty::Standby
-            || server.duty == Duty::Draining && !self.has_participant(id)
-        {
-            return Err(Abort::lost(
-                host,
-                format!("{:?} is moving away from host {host}", server.name),
-            ));
-        }
-        server.ready().filter(|_| !is_outdated(cx, id)).map(drop).ok_or_else(|| lost_its_part(host))
-    }
-
-    /// The transaction may have failed while the call was held.
-    fn deliver_now(&mut self, cx: &mut TxnContext, shared: &mut Shared, invocation: Invocation) {
-        if !self.calls.is_for(invocation.call, invocation.server) {
-            return invocation.give_up(cx);
-        }
-        let bytes = invocation.payload.as_ref().map_or(0, Bytes::len);
-        let user = (invocation.txn.birth, self.user);
-        let room = self.check_server(cx, invocation.server);
-        if let Err(abort) = room.and_then(|()| cx.reserve_call(invocation.server, user, bytes)) {
-            self.fail(cx, shared, abort);
-            return invocation.give_up(cx);
-        }
-        let Invocation { txn, call, server, payload, bearer } = invocation;
-        let stamp = shared.next_stamp();
-        if self.participant.enlist(cx, server, stamp) {
-            self.tree.rest_on(HostTerm { host: cx.config.host, term: stamp.term });
-        }
-        let invoke = Invoke {
-            call,
-            txn,
-            age: shared.clocks.age_here(cx.now, txn, self.age),
-            late: self.is_late(),
-            timeout_ms: Some(self.timeout_ms(cx.now)),
-            tag: bearer.map(|(_, tag)| tag),
-            marks: cx.marks.of(txn),
-            is_last: payload.is_none().then_some(true),
-            payload: payload.unwrap_or_default(),
-            caution: None,
-            traceparent: self.observed.traceparent(txn, cx.config.host, call),
-            callers: self.calls.lineages.callers(call),
-            tasks: self.calls.lineages.tasks(call).to_vec(),
-            has_lineage: Some(true),
-            parent: (self.calls.lineages.ancestors(cx.config.host, call))
-                .find(|&it| self.calls.is_for(it, server)),
-        };
-        cx.servers.invoke(server, user, invoke, cx.out);
-    }
-
-    /// A server writes a record for the transaction. False if the record cannot count.
-    pub fn note_record(
-        &mut self,
-        cx: &mut TxnContext,
-        shared: &mut Shared,
-        server: ServerId,
-        record: &Data,
-    ) -> bool {
-        let result = self.participant.note_record(cx.config, server, record, self.is_deciding());
-        if let Err(BadRecord::AfterOffer) = result {
-            self.fail(cx, shared, Abort::new(Reason::Vetoed, "a server wrote after its offer"));
-        }
-        result.is_ok()
     }
 
     /// Notes a call as outstanding, and gives it a stamp. None if the call has failed instead.
@@ -337,35 +192,25 @@ impl Branch {
             self.fail_call(cx, shared, caller, Abort::new(Reason::Overload, detail));
             return None;
         }
-        let (stamp, news) = (shared.next_stamp(), cx.news.version());
+        let stamp = shared.next_stamp();
         shared.calls.insert(stamp.sequence, self.txn);
-        let is_callers =
-            |it: &&CallChain| matches!(caller, Caller::Peer { host, .. } if host == it.host);
-        let digest = self.tree.accounts().taken.iter().find(is_callers).map_or(0, |it| it.digest);
-        let is_parallel = self.calls.has_any_beside(caller);
-        self.calls.lineages.add(cx.config.host, stamp.sequence, caller, is_parallel);
-        self.calls.push(Call {
-            stamp,
-            caller,
-            callee,
-            since: cx.now,
-            digest,
-            is_returning: false,
-            news,
-        });
+        let digest = match caller {
+            Caller::Peer { host, .. } => self.tree.accounts().digest_from(host),
+            _ => 0,
+        };
+        self.calls.start(cx, stamp, (caller, callee), digest);
         self.moved_at = cx.now;
         Some(stamp)
     }
 
-    /// Ends a call, if it is outstanding and is the one that was meant.
+    /// Ends a call, if it is outstanding.
     pub(super) fn untrack(
         &mut self,
         cx: &mut TxnContext,
         shared: &mut Shared,
         sequence: u64,
-        is_it: impl Fn(&Call) -> bool,
     ) -> Option<Call> {
-        let call = self.calls.take(sequence, is_it)?;
+        let call = self.calls.take(sequence)?;
         self.end_call(cx, shared, &call, None);
         self.moved_at = cx.now;
         Some(call)
@@ -382,12 +227,4 @@ impl Branch {
         shared.calls.remove(&call.stamp.sequence);
         self.observed.end_call(cx, self.txn, call, abort);
     }
-}
-
-/// Whether the news says that a standby, or this machine's successor, may have overwritten the server's data.
-fn is_outdated(cx: &TxnContext, id: ServerId) -> bool {
-    let server = &cx.servers[id];
-    (server.duty != Duty::Plain || server.style == Style::TwoPhase)
-        && cx.log.term() < cx.news.table().term(cx.config.host)
-        && !planted!("former-host-ignores-news")
 }

@@ -40,7 +40,7 @@ impl Branch {
             number: stamp.sequence,
             taken: None,
         });
-        let origin = self.origin_of(caller).filter(|_| !planted!("callers-unconfirmed"));
+        let origin = self.calls.origin_of(caller).filter(|_| !planted!("callers-unconfirmed"));
         let towards_root = origin.map_or(self.txn.birth, |it| it.host);
         // With no call outstanding the tree is complete, and its links are known to work.
         let hosts = match self.is_root() && self.calls.is_empty() {
@@ -77,7 +77,7 @@ impl Branch {
                 self.tree.subordinates().filter(|_| self.superior() == Some(from)).collect();
             return self.collect_confirmations(cx, shared, caller, hosts, None, audit);
         };
-        let origin = self.origin_of(call.caller);
+        let origin = self.calls.origin_of(call.caller);
         let hosts = Vec::from_iter(origin.map(|it| it.host));
         self.collect_confirmations(cx, shared, caller, hosts, origin, audit);
     }
@@ -106,27 +106,8 @@ impl Branch {
                 self.call_peer(cx, shared, caller, host, target);
             }
         }
-        if self.untrack(cx, shared, stamp.sequence, |_| true).is_some() && self.failure().is_none()
-        {
+        if self.untrack(cx, shared, stamp.sequence).is_some() && self.failure().is_none() {
             self.answer(cx, shared, caller, Answer::Reply(Bytes::new()).into());
         }
-    }
-
-    /// The call from another host that a caller on this one works for, if there is one.
-    fn origin_of(&self, caller: Caller) -> Option<CallChain> {
-        self.origin_of_call(self.outer_call(caller)?)
-    }
-
-    /// The call from another host that is this one, or has led to it.
-    pub(super) fn origin_of_call(&self, call: &Call) -> Option<CallChain> {
-        let outermost =
-            std::iter::successors(Some(call), |it| self.outer_call(it.caller)).last()?;
-        let Caller::Peer { host, call } = outermost.caller else { return None };
-        Some(CallChain { host, last: call.sequence, digest: outermost.digest })
-    }
-
-    fn outer_call(&self, caller: Caller) -> Option<&Call> {
-        let token = if let Caller::Token(stamp) = caller { Some(stamp.sequence) } else { None };
-        self.calls.get(caller.within().or(token)?)
     }
 }

@@ -1,7 +1,8 @@
 //! What operators and observers are told of a branch.
 
 use amalgam_wire::{
-    inspect::{self, Phase, Slow},
+    inspect,
+    inspect::{Phase, Slow},
     local::InDoubt,
 };
 

@@ -17,8 +17,9 @@
 //!   named, and otherwise aborts.
 //!
 //! A branch keeps only its state and its deadline. All else belongs to its parts, which it calls in the right order:
-//! [`calls`] grows the tree, [`returns`] brings the votes back, and [`voting`] asks for those that are missing.
-//! [`commit`] ends the transaction well and [`abort`] badly, and [`watch`] looks after one that stands still.
+//! [`calls`] grows the tree, [`servers`] do the work, [`returns`] brings the votes back, and [`voting`] asks for those
+//! that are missing. [`commit`] ends the transaction well and [`abort`] badly, and [`watch`] looks after one that
+//! stands still.
 
 mod abort;
 mod calls;
@@ -27,6 +28,7 @@ mod commit;
 mod confirm;
 mod describe;
 mod returns;
+mod servers;
 mod tokens;
 mod voting;
 mod watch;

@@ -18,7 +18,7 @@ use crate::{
     context::TxnContext,
     servers::ServerId,
     txn::{
-        calls::{Call, Callee, Caller},
+        calls::{Call, Caller},
         causes::forgotten_call,
         coordinator::{Coordinator, owner::Owner},
         proofs::{Basis, digest_of},
@@ -68,8 +68,7 @@ impl Branch {
             };
             return self.fail(cx, shared, abort);
         }
-        let Some(Call { caller, since, .. }) = self.untrack(cx, shared, reply.call, |_| true)
-        else {
+        let Some(Call { caller, since, .. }) = self.untrack(cx, shared, reply.call) else {
             return;
         };
         self.participant.note_reply(server, &reply, cx.now.since(since));
@@ -89,9 +88,7 @@ impl Branch {
 
     /// A return has come, and waits for its proof.
     pub fn note_returning(&mut self, from: HostId, returned: &Return) {
-        if let Some(call) = self.calls.get_mut(returned.call.sequence) {
-            call.is_returning |= (call.stamp, call.callee) == (returned.call, Callee::Peer(from));
-        }
+        self.calls.note_returning(from, returned.call);
     }
 
     /// Another host answers a call.
@@ -102,10 +99,7 @@ impl Branch {
         from: HostId,
         returned: Return,
     ) {
-        let is_it = |call: &Call| call.callee == Callee::Peer(from) && call.stamp == returned.call;
-        let Some(call) = self.calls.get(returned.call.sequence).copied().filter(is_it) else {
-            return;
-        };
+        let Some(call) = self.calls.made_to(from, returned.call) else { return };
         if returned.may_run_on() {
             if let Some(Answer::Aborted(abort)) =
                 returned.result.answer.filter(|_| !call.is_returning)
@@ -116,7 +110,7 @@ impl Branch {
         }
         let merged =
             self.tree.take_ballots(cx, self.txn.birth, &self.calls, from, returned.ballots);
-        self.untrack(cx, shared, call.stamp.sequence, is_it);
+        self.untrack(cx, shared, call.stamp.sequence);
         match (returned.result.answer.as_ref(), merged) {
             (answer, _) if self.failure().is_some() => {
                 if let Some(Answer::Aborted(abort)) = answer {
@@ -154,8 +148,7 @@ impl Branch {
         (from, stamp): (HostId, Stamp),
         abort: Abort,
     ) {
-        let is_it = |call: &Call| call.callee == Callee::Peer(from) && call.stamp == stamp;
-        match self.calls.get(stamp.sequence).copied().filter(is_it) {
+        match self.calls.made_to(from, stamp) {
             Some(call) if self.has_stopped() => self.abandon_call(cx, shared, call, abort),
             _ => self.fail(cx, shared, abort),
         }

@@ -54,6 +54,11 @@ impl Accounts {
         is_confirmed(&self.confirmed, callee, told) || self.confirmed.iter().any(is_later)
     }
 
+    /// The digest of all the calls that it has taken from that host.
+    pub fn digest_from(&self, caller: HostId) -> u32 {
+        self.taken.iter().find(|it| it.host == caller).map_or(0, |it| it.digest)
+    }
+
     /// The hosts that this branch has called.
     pub fn callees(&self) -> impl Iterator<Item = HostId> {
         self.made.iter().map(|chain| chain.host)

@@ -5,6 +5,7 @@
 
 pub mod accounts;
 pub mod ballots;
+pub mod issued;
 mod lineage;
 pub mod tokens;
 pub mod tree;
@@ -15,17 +16,18 @@ use std::{
     time::Duration,
 };
 
-use amalgam_wire::{Abort, CallResult, HostId, Secret, Stamp, local::Returned, peer::Return};
+use amalgam_wire::{
+    Abort, CallResult, HostId, Secret, Stamp,
+    local::Returned,
+    peer::{CallChain, Return},
+};
 use bytes::Bytes;
 
 use crate::{
     Recipient, SessionId, Time,
     context::TxnContext,
     servers::ServerId,
-    txn::calls::{
-        lineage::Lineages,
-        tokens::{dated, is_same},
-    },
+    txn::calls::{lineage::Lineages, tokens::dated},
 };
 
 #[derive(Clone, Copy)]
@@ -213,7 +215,60 @@ impl IntoIterator for Calls {
 }
 
 impl Calls {
-    pub fn push(&mut self, call: Call) {
+    /// Notes a new call. One from another host has the `digest` of the calls from there.
+    pub fn start(
+        &mut self,
+        cx: &TxnContext,
+        stamp: Stamp,
+        (caller, callee): (Caller, Callee),
+        digest: u32,
+    ) {
+        let is_parallel = self.has_any_beside(caller);
+        self.lineages.add(cx.config.host, stamp.sequence, caller, is_parallel);
+        let (since, news) = (cx.now, cx.news.version());
+        self.push(Call { stamp, caller, callee, since, digest, is_returning: false, news });
+    }
+
+    /// Notes the digest of the calls to another host, up to this one.
+    pub fn note_sent(&mut self, call: Stamp, digest: u32) {
+        self.by_sequence.get_mut(&call.sequence).expect("it is outstanding").digest = digest;
+    }
+
+    /// A return has come, and waits for its proof.
+    pub fn note_returning(&mut self, from: HostId, stamp: Stamp) {
+        if let Some(call) = self.by_sequence.get_mut(&stamp.sequence) {
+            call.is_returning |= (call.stamp, call.callee) == (stamp, Callee::Peer(from));
+        }
+    }
+
+    /// The call that a return from that host is for, if it is outstanding.
+    pub fn made_to(&self, host: HostId, stamp: Stamp) -> Option<Call> {
+        self.get(stamp.sequence)
+            .copied()
+            .filter(|it| (it.stamp, it.callee) == (stamp, Callee::Peer(host)))
+    }
+
+    /// Takes out all but those that `stays` holds of. It adds every caller to those who are `owed` an abort, with the
+    /// sequence number of its call.
+    pub fn cancel(
+        &mut self,
+        owed: &mut Vec<(u64, Caller)>,
+        stays: impl Fn(&Call) -> bool,
+    ) -> Vec<Call> {
+        let mut ended = Vec::new();
+        for call in std::mem::take(self) {
+            // A confirmation makes several calls, and is answered once, after all of them.
+            let may_repeat = matches!(call.caller, Caller::Confirmer { .. } | Caller::Peer { .. });
+            match may_repeat.then(|| owed.iter_mut().find(|it| it.1 == call.caller)).flatten() {
+                Some((sequence, _)) => *sequence = call.stamp.sequence.min(*sequence),
+                None => owed.push((call.stamp.sequence, call.caller)),
+            }
+            if stays(&call) { self.push(call) } else { ended.push(call) }
+        }
+        ended
+    }
+
+    fn push(&mut self, call: Call) {
         if let Callee::Peer(host) = call.callee {
             match self.hosts.binary_search_by_key(&host, |&(host, _)| host) {
                 Ok(at) => self.hosts[at].1 += 1,
@@ -228,8 +283,8 @@ impl Calls {
         self.by_sequence.get(&sequence)
     }
 
-    pub fn take(&mut self, sequence: u64, is_it: impl Fn(&Call) -> bool) -> Option<Call> {
-        let call = self.get(sequence).copied().filter(is_it)?;
+    pub fn take(&mut self, sequence: u64) -> Option<Call> {
+        let call = *self.get(sequence)?;
         Key::all_of(&call).for_each(|entry| _ = self.index.remove(&entry));
         self.hosts.retain_mut(|(host, calls)| {
             *calls -= u32::from(call.callee == Callee::Peer(*host));
@@ -300,7 +355,7 @@ impl Calls {
     }
 
     /// Whether the same owner, handler or voter has made one.
-    pub fn has_any_beside(&self, caller: Caller) -> bool {
+    fn has_any_beside(&self, caller: Caller) -> bool {
         let Caller::Session { within, .. } = caller else { return false };
         self.has(within.map_or(Key::by(caller), Key::Within))
     }
@@ -317,52 +372,27 @@ impl Calls {
                 .any(|is_within| self.has(Key::BySession(session, is_within)))
     }
 
-    /// The call that stands for a token, by the secret that its issuer chose or the one that its bearer shows.
-    pub fn token(&mut self, secret: &Secret) -> Option<(Call, &mut Presented)> {
-        let is_it = |call: &&Call| match &call.callee {
-            Callee::Token(own, _) => {
-                is_same(own, secret) | is_same(&dated(own, call.since), secret)
-            }
-            Callee::Server(_) | Callee::Peer(_) => false,
-        };
-        let call = *self.with(Key::to_token(secret)).find(is_it)?;
-        match &mut self.by_sequence.get_mut(&call.stamp.sequence)?.callee {
-            Callee::Token(_, presented) => Some((call, presented)),
-            Callee::Server(_) | Callee::Peer(_) => None,
-        }
-    }
-
-    pub fn get_mut(&mut self, sequence: u64) -> Option<&mut Call> {
-        self.by_sequence.get_mut(&sequence)
-    }
-
     /// The sequence number of the latest.
     pub fn last(&self) -> Option<u64> {
         self.by_sequence.last_key_value().map(|(&sequence, _)| sequence)
     }
 
-    /// Keeps what a token's bearer has answered, until the issuer recalls the token.
-    pub fn note_bearer_result(&mut self, token: Stamp, result: CallResult) {
-        self.bearer_results.insert(token.sequence, result);
+    /// The call from another host that a caller on this one works for, if there is one.
+    pub fn origin_of(&self, caller: Caller) -> Option<CallChain> {
+        self.origin_of_call(self.outer_call(caller)?)
     }
 
-    pub fn take_bearer_result(&mut self, token: Stamp) -> Option<CallResult> {
-        self.bearer_results.remove(&token.sequence)
+    /// The call from another host that is this one, or has led to it.
+    pub fn origin_of_call(&self, call: &Call) -> Option<CallChain> {
+        let outermost =
+            std::iter::successors(Some(call), |it| self.outer_call(it.caller)).last()?;
+        let Caller::Peer { host, call } = outermost.caller else { return None };
+        Some(CallChain { host, last: call.sequence, digest: outermost.digest })
     }
 
-    /// How a token stands, unless its bearer has yet to reply.
-    pub fn idle_token(&self, stamp: Stamp) -> Option<Presented> {
-        let call = self.get(stamp.sequence).filter(|call| call.stamp == stamp)?;
-        let Callee::Token(_, presented) = call.callee else { return None };
-        (!self.has_any_by(Caller::Token(stamp))).then_some(presented)
-    }
-
-    /// The other host on which a token's bearer has yet to reply.
-    pub fn host_of_bearer(&self, token: Stamp) -> Option<HostId> {
-        match self.with(Key::ByToken(token)).next()?.callee {
-            Callee::Peer(host) => Some(host),
-            Callee::Server(_) | Callee::Token(..) => None,
-        }
+    fn outer_call(&self, caller: Caller) -> Option<&Call> {
+        let token = if let Caller::Token(stamp) = caller { Some(stamp.sequence) } else { None };
+        self.get(caller.within().or(token)?)
     }
 
     fn with(&self, key: Key) -> impl Iterator<Item = &Call> {

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use amalgam_wire::{
-    Abort, HostId, Reason, Stamp, TxnId,
-    inspect::{self, Polling},
+    Abort, HostId, Reason, Stamp, TxnId, inspect,
+    inspect::Polling,
     peer::{Audit, Ballot, Call, Commit, Finish, HostTerm, Prepare},
 };
 

@@ -5,10 +5,7 @@ use std::time::Duration;
 
 use amalgam_wire::{Abort, HostId, Reason, TxnId};
 
-use super::{
-    Coordinator, State,
-    owner::{self, Owner},
-};
+use super::{Coordinator, State, owner, owner::Owner};
 use crate::{
     context::TxnContext,
     replica::Ticket,

@@ -2,8 +2,15 @@
 
 use std::collections::VecDeque;
 
+use amalgam_wire::{Stamp, Style};
+
 use super::held::Invocation;
-use crate::{context::TxnContext, replica::Ticket, txn::proofs::Proofs};
+use crate::{
+    context::TxnContext,
+    replica::Ticket,
+    servers::{Duty, ServerId},
+    txn::proofs::{Proofs, digest_of},
+};
 
 #[derive(Default)]
 pub(crate) struct Deliveries {
@@ -14,13 +21,20 @@ pub(crate) struct Deliveries {
 }
 
 impl Deliveries {
-    /// Gives the call back if it may be delivered at once, and otherwise keeps it until that pledge is proved.
+    /// Gives the call with this stamp back if it may be delivered at once, and otherwise keeps it.
     pub fn pass(
         &mut self,
-        proofs: &Proofs,
-        pledge: Ticket,
+        cx: &mut TxnContext,
+        proofs: &mut Proofs,
+        stamp: Stamp,
         call: Invocation,
     ) -> Option<Invocation> {
+        // Only the guardians know whether a standby has taken the service over. Other calls just keep their order.
+        let mut pledge = Ticket::default();
+        if cx.servers[call.server].duty != Duty::Plain && !is_outdated(cx, call.server) {
+            pledge = proofs.pledge(cx, digest_of("call", (call.txn, stamp, cx.now.0)));
+            proofs.await_proof(pledge, call.txn);
+        }
         if self.unproved.is_empty() && proofs.is_proved(pledge) {
             return Some(call);
         }
@@ -50,4 +64,12 @@ impl Deliveries {
         self.unproved.drain(..).for_each(|(_, call)| call.give_up(cx));
         self.retracting.drain(..).for_each(|call| call.give_up(cx));
     }
+}
+
+/// Whether the news says that a standby, or this machine's successor, may have overwritten the server's data.
+pub(super) fn is_outdated(cx: &TxnContext, id: ServerId) -> bool {
+    let server = &cx.servers[id];
+    (server.duty != Duty::Plain || server.style == Style::TwoPhase)
+        && cx.log.term() < cx.news.table().term(cx.config.host)
+        && !planted!("former-host-ignores-news")
 }

@@ -1,8 +1,8 @@
 //! The servers of this host that a branch has called, and that want to vote or to hear the end.
 
 use amalgam_wire::{
-    Abort, Lsn, Outcome, Reason, Stamp, Style, TxnId, Vote,
-    inspect::{self, Polling},
+    Abort, Lsn, Outcome, Reason, Stamp, Style, TxnId, Vote, inspect,
+    inspect::Polling,
     local::{Bequeath, End, Interrupt, Prepare},
     record::{Part, RecordName, Voided},
 };

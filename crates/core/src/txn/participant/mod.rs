@@ -18,22 +18,23 @@ mod vote;
 use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, Outcome, Reason, Stamp, TxnId, Vote,
+    Abort, Outcome, Reason, Stamp, TxnId, Vote, Wait,
     local::Reply,
     record::{BallotName, Data, Part},
 };
 
 use self::{
+    deliveries::is_outdated,
     members::{Ending, Members},
     records::Records,
     untold::Untold,
 };
-use super::{calls::Calls, stop::Word};
+use super::{calls::Calls, causes::lost_its_part, stop::Word};
 use crate::{
     Config,
     context::TxnContext,
     ledger::Open,
-    servers::{ServerId, Servers},
+    servers::{Duty, ServerId, Servers},
 };
 
 pub(crate) struct Participant {
@@ -117,6 +118,20 @@ impl Participant {
         self.is_relied_on |= self.members.is_any_two_phase();
     }
 
+    /// Whether the server may be called now.
+    pub fn check_server(&self, cx: &TxnContext, id: ServerId) -> Result<(), Abort> {
+        let (server, host) = (&cx.servers[id], cx.config.host);
+        if server.duty == Duty::Standby
+            || server.duty == Duty::Draining && !self.members.contains(id)
+        {
+            return Err(Abort::lost(
+                host,
+                format!("{:?} is moving away from host {host}", server.name),
+            ));
+        }
+        server.ready().filter(|_| !is_outdated(cx, id)).map(drop).ok_or_else(|| lost_its_part(host))
+    }
+
     /// A server is called. True if it takes locks.
     pub fn enlist(&mut self, cx: &TxnContext, server: ServerId, call: Stamp) -> bool {
         self.members.enlist(cx, server, call);
@@ -192,6 +207,39 @@ impl Participant {
         reason: Reason,
     ) -> bool {
         self.members.interrupt(cx, untold, self.aborted(reason), calls) && self.is_relied_on
+    }
+
+    /// The abort for a server that quits, if it may. A vote that it was asked for cannot be taken back.
+    pub fn judge_quit(
+        &self,
+        cx: &TxnContext,
+        server: ServerId,
+        is_called: bool,
+        abort: Abort,
+    ) -> Option<Abort> {
+        // A stateless server is no member, and has a part only while it is being called.
+        if !self.members.may_quit(server) && !is_called {
+            return None;
+        }
+        // The detector too takes a server's word about its own locks, but about nothing else.
+        let is_own =
+            |wait: &Wait| wait.host == cx.config.host && wait.server == cx.servers[server].name;
+        let could_know = (is_called || self.members.is_voting(server))
+            && abort.cycle.first().is_some_and(|wait| wait.waiter == self.txn)
+            && abort.cycle.iter().all(is_own);
+        Some(match abort.reason() {
+            Reason::Deadlock if !could_know && !planted!("server-says-deadlock") => {
+                Abort::new(Reason::Conflict, abort.detail)
+            }
+            _ => abort,
+        })
+    }
+
+    /// Whether the transaction still needs all the server's locks. A vote that answers Prepare comes after the last lock
+    /// was taken anywhere, and after any heir has its own hold on them. So it needs no locks but those that are logged.
+    pub fn needs_locks_of(&self, server: ServerId, is_preparing: bool) -> bool {
+        let has_answered = self.is_bound() && self.members.has_voted(server) && !is_preparing;
+        self.members.is_two_phase(server) && !has_answered
     }
 
     /// A server has died with its locks. If a vote stands, it stays closed unless it would take them again.
