@@ -80,7 +80,9 @@ impl World {
     pub(super) fn is_candidate(&self, host: HostId) -> bool {
         let is_wanted =
             self.mix.config.placement.services().iter().all(|it| it.candidates.contains(&host));
-        host < self.mix.workload.roaming_hosts && (is_wanted || self.service_unrest().is_some())
+        // A host that the list has dropped may still run the store. The real command moves it away first.
+        let is_needed = is_wanted || self.roaming_host() == Some(host);
+        host < self.mix.workload.roaming_hosts && (is_needed || self.service_unrest().is_some())
     }
 
     /// At rest one host runs the store, with the standbys that the operator wants, and all others stand by.
