@@ -302,3 +302,19 @@ fn a_birth_host_is_not_deposed_for_slow_disks_beside_a_dead_guardian() {
     stage.pass_ms(3000);
     assert_eq!(stage.counter(0, "probes_left_for_the_disk"), 0);
 }
+
+#[test]
+fn a_guardian_that_restarts_while_the_others_disks_are_slow_costs_no_term() {
+    let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
+    let (owner, store) = (stage.owner(0), stage.server(6, "store"));
+    stage.warm_up(owner, &[store]);
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.hang_disks([1, 2, 4, 5]);
+    stage.restart_daemon(3);
+    stage.pass_ms(900);
+    stage.resume_disks();
+    stage.pass_ms(100);
+    assert_eq!(stage.counter(0, "guardians_readmitted"), 1);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(amalgam_wire::Outcome::Committed));
+}

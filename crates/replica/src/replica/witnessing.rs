@@ -20,7 +20,7 @@ use super::{OWN, Quorums, Replicas, Ticket, Turn, group::Group, writer::Writer};
 use crate::{Config, Time};
 
 /// The force that lets a guardian back in needs the ward's own disk, which may hang. It is given up when
-/// nothing has been forced for this long.
+/// nothing has been forced for this long, unless so many disks are slow that a new term would be no quicker.
 const MASKING_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// Whether the witnesses of an earlier term can show that the log has all that they witnessed.
@@ -150,7 +150,8 @@ impl Witnessing {
             forced,
             give_up_at,
         });
-        if readmission.forced < forced {
+        let is_all_slow = || readmission.give_up_at <= turn.now && !group.lacks_only_masked();
+        if readmission.forced < forced || is_all_slow() {
             (readmission.forced, readmission.give_up_at) = (forced, give_up_at);
         }
         if readmission.force <= forced {

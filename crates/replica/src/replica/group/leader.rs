@@ -225,11 +225,12 @@ impl Group {
         self.send_gathered(seat, turn);
     }
 
-    /// It leads, and that follower has long left its polls unanswered.
+    /// It leads, and that follower has long left its polls unanswered. Those of a masked one are only ignored.
     pub(super) fn may_be_cut_off(&self, seat: Seat) -> bool {
         self.role
             .leader()
             .is_some_and(|it| it.followers[seat].unanswered >= SILENCES_UNTIL_THROTTLED)
+            && !self.is_masked(seat)
     }
 
     /// Each retry takes the next of the members that answer, since their links may be cut too.

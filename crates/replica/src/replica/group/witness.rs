@@ -153,6 +153,13 @@ impl Group {
         answering.count() + 1 >= self.quorums.commit
     }
 
+    /// Whether the next entry would be committed if the masked seats had it too, and counted.
+    pub fn lacks_only_masked(&self) -> bool {
+        let next = self.node.last().index.min(self.node.committed() + 1);
+        let would_count = |&seat: &Seat| self.is_masked(seat) || self.node.matched(seat) >= next;
+        (0..self.seats()).filter(would_count).count() >= self.quorums.commit
+    }
+
     pub fn unmask(&mut self, turn: &mut Turn) {
         let masked = Vec::from_iter(self.others().filter(|&seat| self.is_masked(seat)));
         self.role.leader_mut().into_iter().for_each(|leader| leader.roll.masked = 0);
