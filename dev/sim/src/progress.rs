@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use amalgam_core::{Host, Time, replica::Standing};
-use amalgam_wire::{HostId, Outcome, TxnId, record::NewsRow, replica::Position};
-use prost::encoding::encoded_len_varint;
+use amalgam_wire::{
+    HostId, Outcome, TxnId,
+    record::{LedgerImage, NewsRow},
+    replica::Position,
+};
+use prost::{Message, encoding::encoded_len_varint};
 
 use crate::{
     actors::Role,
@@ -55,6 +59,15 @@ fn saved_news(daemon: &Host, bytes_of: impl Fn(&NewsRow) -> usize) -> u64 {
     let ledgers = groups.filter_map(|group| daemon.replicas().ledger(group));
     let rows = ledgers.flat_map(|ledger| ledger.news().rows());
     rows.map(|row| bytes_of(&row) as u64).sum::<u64>() * 5 / 4
+}
+
+/// What the outcomes take that a host's ledgers must remember. A log at rest holds its last two saves.
+fn outcomes_bytes(daemon: &Host) -> u64 {
+    let groups = daemon.replicas().reports().into_iter().map(|report| report.roster.group);
+    let ledgers = groups.filter_map(|group| daemon.replicas().ledger(group));
+    let terms =
+        ledgers.flat_map(|it| LedgerImage::decode(it.encode()).expect("it is one").committed);
+    2 * terms.map(|term| term.encoded_len() as u64).sum::<u64>()
 }
 
 impl World {
@@ -203,11 +216,14 @@ impl World {
                 let uncounted = long_numbers_bytes(&daemon.host);
                 daemon.host.replicas().surplus_spare_bytes().min(3 * uncounted)
             });
+            let excess = || {
+                machine.disk.used_bytes().saturating_sub(self.disk_bytes_max(&daemon.host) + spares)
+            };
             if !status.open {
                 Some(format!("is not open: {}", status.standing))
             } else if !daemon.host.replicas().is_caught_up() {
                 Some("has not caught up".into())
-            } else if machine.disk.used_bytes() > self.disk_bytes_max(&daemon.host) + spares {
+            } else if excess() > 0 && excess() > outcomes_bytes(&daemon.host) {
                 Some(format!("keeps {} bytes on its disk", machine.disk.used_bytes()))
             } else {
                 daemon.host.leftovers().pop().map(|leftover| format!("holds {leftover}"))
