@@ -262,6 +262,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Guardians that were near each other deposed a healthy ward that was far away](far-ward-was-deposed.md) | fixed |
 |  | [Three faults around the fence](faults-around-the-fence.md) | fixed |
 |  | [Five faults in the first version of the commit with one force](faults-of-the-one-force-commit.md) | fixed |
+|  | [A store stayed closed for up to 400 ms after guardians had taken over to answer its fence](fence-waited-for-its-repeat.md) | fixed |
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [A guardian whose first round trip met a stall delayed takeovers by most of a second](first-round-trip-met-a-stall.md) | fixed |
@@ -448,6 +449,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The word "execute" in a trigger of a cascading child table vetoes every Java transaction](java-word-in-a-trigger-vetoes-every-table.md) | fixed |
 |  | [Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's `XAResource` or shares the program's connection](java-wrapped-recovery-needs-autocommit.md) | fixed |
 |  | [Parallel parts of a blocking Python owner can lose an update if each reads through a job of a thread pool](job-that-reads-through-a-job-loses-an-update.md) | fixed |
+|  | [The simulator took the outcomes that a host must remember for garbage](judge-left-out-the-outcomes.md) | fixed |
 |  | [The simulator called a server late at the instant at which it woke from a pause](judge-looked-as-a-server-woke.md) | fixed |
 |  | [The simulator called a host well although its disk had just refused it a file](judge-missed-a-brief-full-disk.md) | fixed |
 |  | [The simulator's judge did not see fences that go through a relay](judge-missed-relayed-fences.md) | fixed |
@@ -862,6 +864,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Python's `resolve` fails on an id that was saved as text](resolve-fails-on-a-saved-id.md) | fixed |
 |  | [A request that was given up just after its response had come aborted nothing, so a retry paid twice](response-given-up.md) | fixed |
 |  | [A statement's error through the PostgreSQL proxy could reach its owner as `failure`](response-overtakes-its-veto.md) | fixed |
+|  | [A guardian's restart aborted its ward's work if the other guardians' disks were slow](restart-beside-slow-disks-ended-a-term.md) | fixed |
 |  | [A server that restarted during a checkpoint never heard its end](restart-during-a-checkpoint-hears-no-end.md) | fixed |
 |  | [A host that restarts in the middle of an upgrade passes for moved until its next restart](restart-during-an-upgrade.md) | fixed |
 |  | [After a server's restart, its redo could fill a small disk again](restart-forgot-the-checkpoints-size.md) | fixed |

@@ -16,4 +16,4 @@ The first guess was the long numbers in the news again, and a shorter encoding w
 The judge allows the true size of those lists twice, and not three times, since a log at rest holds its last two saves. Quotas are as they were.
 
 ## Tests
-The seed passes, and is among those that once failed.
+None but the seed, which is among those that once failed. It takes another course by now, but its 4,120 bytes of excess are within that allowance.

@@ -33,11 +33,16 @@ const ASK_INTERVAL_BUSY: Duration = Duration::from_secs(120);
 /// A host with many open votes leaves that out of its ballots. So all are asked when the parts have grown by this much.
 const ASK_BYTES: usize = 1 << 20;
 
+/// An asker that still waits has repeated its fence by then.
+const LEADERLESS_TIME_MAX: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct Custodian {
     has_opened: bool,
     /// By group, fenced host and asker: the latest fence that waits, who brought it, and for what it waits.
     postponed: BTreeMap<[HostId; 3], (HostId, Fence, Awaited)>,
+    /// By the same key: a fence for which the guardians are to take over, who brought it, and when.
+    leaderless: BTreeMap<[HostId; 3], (HostId, Fence, Time)>,
     /// The latest release that has been written for each host.
     released: FxHashMap<HostId, Stamp>,
     /// The transaction of each host's first part, at the last look, and the look that first found it.
@@ -100,6 +105,7 @@ impl Custodian {
                 }
             }
             cx.replicas.doubt(cx.now, birth, &mut cx.out);
+            self.leaderless.insert(key, (from, fence, cx.now));
         }
     }
 
@@ -122,6 +128,11 @@ impl Custodian {
     }
 
     pub fn flush(&mut self, cx: &mut Context, relay: &mut Relay) {
+        self.leaderless.retain(|_, (.., at)| cx.now.since(*at) < LEADERLESS_TIME_MAX);
+        let led = self.leaderless.extract_if(.., |&[birth, ..], _| cx.replicas.leads(birth));
+        for (_, (from, fence, _)) in Vec::from_iter(led) {
+            self.handle_fence(cx, relay, from, fence);
+        }
         self.postponed.retain(|_, &mut (from, fence, awaited)| {
             let is_done = match awaited {
                 Awaited::Force(ticket) => {

@@ -316,5 +316,23 @@ fn a_guardian_that_restarts_while_the_others_disks_are_slow_costs_no_term() {
     stage.pass_ms(100);
     assert_eq!(stage.counter(0, "guardians_readmitted"), 1);
     stage.commit(owner, txn);
-    assert_eq!(stage.finished(owner), Ok(amalgam_wire::Outcome::Committed));
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+}
+
+#[test]
+fn a_guardian_that_takes_over_for_a_fence_answers_it_without_being_asked_again() {
+    let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
+    let (owner, store) = (stage.owner(0), stage.server(6, "store"));
+    stage.warm_up(owner, &[store]);
+    stage.crash(0);
+    // Nothing but the fence makes the guardians doubt host 0.
+    stage.lose(|_, _, it| matches!(it, Message::Watermarks(_) | Message::Suspect(_)));
+    stage.lose_power(6..12);
+    stage.vouch();
+    let is_led = |stage: &mut Stage| {
+        stage.pass_ms(10);
+        (1..6).any(|host| stage.host(host).replicas().leads(0))
+    };
+    assert!((0..300).any(|_| is_led(&mut stage)));
+    assert_eq!(stage.counter(6, "gaps_closed_by_fence"), 1);
 }
