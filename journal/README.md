@@ -49,6 +49,8 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [The coordinator log](coordinator-log.md) | How does a commit take one round trip and one force? | **Replaced**, since it did not survive a rollback. Votes and redo still ride on the returns |
 | [Hot locks](hot-locks.md) | What still shortens the tail, and may a lock go before the force? | Shorter queues. No: that would trade a promise |
 | [Why the main job jams](why-the-main-job-jams.md) | Which levers would carry the target? | Fewer packets and shorter holds. No proof is spare, unless rollbacks are ruled out |
+| [Ids and outcomes](ids-and-outcomes.md) | What does an id prove, and what may an outcome say? | An owner learns its id with its first reply, readers have no effect, and receipts tell two histories apart |
+| [Parting the branch](parting-the-branch.md) | Where can the commit change? | In a coordinator, a participant, calls and recovery that own their state, behind a narrow log |
 | [Outcomes are asked for](outcomes-are-asked-for.md) | When may a decision be forgotten? | After a day, once every host has been asked. Nobody acknowledges a single one |
 | [Late calls](late-calls.md) | What if a server calls while it votes? | The root asks for another round of votes |
 | [Early prepare](early-prepare.md) | Can a commit take two round trips, not three? | Yes: force with the reply, and promise only when asked |
@@ -69,6 +71,8 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Quiet hosts](quiet-hosts.md) | Why did a quiet host pay three times the packets? | Its timers suited a busy one. Now they are counts, or far longer |
 | [The replicated log](replicated-log.md) | Whose Raft? | The `raft` crate's, without its timers, storage or snapshots |
 | [Elections](elections.md) | Heartbeats? | None. A group elects only when somebody waits for it |
+| [Detours between replicas](detours-between-replicas.md) | What does a leader do about its cut links? | It goes by way of another member, and nobody is deposed |
+| [The word on rollbacks](never-rolled-back.md) | May a fleet have fewer than four replicas? | Only on the operator's word that no machine is rolled back |
 | [Slow is not dead](slow-is-not-dead.md) | When is a silent host given up? | After a second, or sooner if somebody waits for its locks |
 | [The gate](gate.md) | What if a disk is an old backup? | No replica can tell, so each catches up after every start |
 | [Two bad disks](two-bad-disks.md) | What if an old disk meets another bad one? | A replica relies on those that have passed the gate, or else hears everybody |
@@ -147,9 +151,15 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [PostgreSQL](postgres.md) | How does a database take part? | Its gid goes into the host's log, and its reads wait for what is prepared |
 | [Keys in PostgreSQL](postgres-keys.md) | What does ordinary SQL lock? | The keys that it names, and not their table |
 | [The PostgreSQL proxy](postgres-proxy.md) | How does a service in another language use the adapter? | Through its own driver. The proxy runs each statement as a handler would |
-| [Writes that follow a join](postgres-unjoined-writes.md) | What if a request commits twice? | The proxy refuses a write that may belong to a request which has joined |
+| [Writes that follow a join](postgres-unjoined-writes.md) | What if a request commits twice? | A connection says at its login that it joins, and then uses no table outside a join |
 | [A proxy client's session state](postgres-session-state.md) | How does the proxy learn what a function has set? | It asks PostgreSQL, and uses the source only to rule things out |
 | [Parallel calls](parallel-calls.md) | What keeps one transaction's calls apart at a server? | A short wait, and then a veto for any cycle among them |
+| [Flows](flows.md) | What keeps a transaction's tasks apart? | One rule: no flow may change what another has read or written |
+| [Joined blocks](joined-blocks.md) | When has an HTTP request succeeded? | When its block has ended. No work is sent before a handshake |
+| [Declared settings](postgres-declared-settings.md) | How does the proxy know a user's own settings? | The operator declares them, and it refuses the rest |
+| [Loads of a dump](postgres-loads.md) | When is a load over? | When the operator says so, by a row that no dump can copy |
+| [Java's databases](java-databases.md) | What can Java guard? | Only databases that go through a pool, and only tables with XA |
+| [The relay's proofs](relay-proofs.md) | What shows that NATS has kept an event? | Never that a message is missing |
 | [PostgreSQL's speed](postgres-speed.md) | What does a keyed statement cost? | Less, since the catalog is remembered. The aim of half of plain two-phase commit was missed, and a server that adds no SQL misses it too |
 | [Python](python.md) | Bind the Rust SDK, or write another? | Another, on asyncio, which also tried the protocol's page |
 | [Rough edges](rough-edges.md) | What does a new user trip over? | Three things that we mended, and three that we left |
@@ -179,12 +189,13 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Crates and lists](crates-and-lists.md) | What slowed every change? | Parts that shared a crate, and lists of bugs that were kept by hand |
 | [The simulator](simulator.md) | What runs under a seed, and who judges it? | The real state machines, judged by what everybody heard |
 | [Rollbacks in the simulator](reverts-in-the-simulator.md) | How is a whole machine rolled back under a seed? | With its daemon, disk, servers and owners. What owners heard in either history counts |
-| [The test suite](test-suite.md) | How do the tests run side by side? | Each in its own process, with a stated number of cores |
+| [The test suite](test-suite.md) | How do the tests run side by side? | Each in its own process, in four lanes. Simulated tests take what real clusters leave |
 | [Models](gate-model.md) | Is each rule of the gate, of commit and of the detector needed? | Yes: each has a counter-example without it |
 | [Models of the coordinator log](coordinator-log-model.md) | Does it hold in deep trees, at old copies, and through crashes in a restart? | Yes, with 41 rules, each of which has a counter-example. Seven were missing or loosely worded |
 | [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and availability? | Measured in alternating runs |
 | [Proved ids and rechecked locks](proved-ids-and-rechecks.md) | Can a round trip before each begin and reply end two wrong answers? | Perhaps. The first try brought worse bugs, and was undone |
-| [Planted bugs](planted-bugs.md) | Can the tests fail? | They catch every one now, but some only by a scripted test |
+| [Planted bugs](planted-bugs.md) | Can the tests fail? | Each bug names the test that catches it. Three have none |
+| [Fresh seeds](fresh-seeds.md) | Do seeds that nobody has seen pass? | Each batch, with its commit and failures |
 | [Fuzzing](fuzzing.md) | How do we get behind the parser? | By mutating the traffic of a working cluster |
 | [What the simulator cannot reach](second-attack.md) | What does reading find after a million seeds? | Four bugs, one of which erased every log |
 | [All features together](all-together.md) | What were the four unexplained seeds? | Two bugs in the system, and two in the simulator |
