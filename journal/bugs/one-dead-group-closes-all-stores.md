@@ -1,6 +1,5 @@
 ---
-state: open
-kind: stall
+state: bound
 ---
 # After a power loss, one group without a majority keeps the stores of all busy hosts closed
 
@@ -21,6 +20,9 @@ That was not traced. Perhaps the fences are what lets such a host meet a witness
 In one history the silent group has committed a write to any key of the store, just before the power loss. In the other it has not. All disks in reach are the same in both, so a store that opened could lose that commit.
 `coordinator_log = false` avoids the wait.
 
+## Why it is a bound
+Forcing each vote in its own group would end this wait. In the simulator, with 24 hosts and round trips and fsyncs of 1 ms, that took p50 from 6.9 to 11.6 ms, and fsyncs from 4.0 to 9.4 a transaction.
+That is too dear for a wait that loses nothing. [The guarantees](../../docs/guarantees.md#when-a-restart-waits) state it.
+
 ## Tests
-`after_a_power_loss_a_store_opens_without_a_group_that_never_called_it`, its twin for a group that has called, and the audit's `a_restart_waits_for_nobody` are expected to fail.
-`after_a_power_loss_a_store_opens_whole_once_every_group_is_back` passes.
+`after_a_power_loss_a_store_waits_for_every_group` and `after_a_power_loss_a_store_opens_whole_once_every_group_is_back`. The audit's `a_restart_waits_for_nobody` is expected to fail.

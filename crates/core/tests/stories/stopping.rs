@@ -54,10 +54,9 @@ fn a_store_opens_without_its_birth_group_after_all_hosts_have_stopped_under_load
     }
 }
 
-// Known issue: journal/bugs/slow-shutdown-leaves-a-store-closed.md
+// Bound: journal/bugs/slow-shutdown-leaves-a-store-closed.md
 #[test]
-#[should_panic(expected = "the store stays closed")]
-fn a_store_opens_without_its_birth_group_after_hosts_have_stopped_seconds_apart() {
+fn a_store_waits_for_its_birth_group_after_hosts_have_stopped_seconds_apart() {
     let (mut stage, owner, store) = one_store();
     stage.readers.push(store);
     let txn = stage.work(owner, &[store], Vote::Recoverable);
@@ -80,8 +79,8 @@ fn a_store_opens_without_its_birth_group_after_hosts_have_stopped_seconds_apart(
 
     stage.lose_power((0..4).chain(8..12));
     stage.pass_ms(5000);
-    assert!(has_opened || stage.attached(store).is_some());
-    assert!(has_opened, "the store stays closed");
+    assert!(!has_opened, "the store has opened although it is in doubt");
+    assert!(stage.attached(store).is_some());
 }
 
 #[test]
