@@ -23,23 +23,38 @@ The pool lists the tables whose engine lacks XA, in every database that its user
 That list opens every table, so it is kept until the server's counts of DDL and grants move, or the server restarts. A statement is counted before it has done its work. So a list that was made beside running DDL is not kept.
 The check is at a branch's start, and not when a session is lent, so that a migration through the pool can convert the table.
 
-| not seen | why |
+A session keeps the global rights with which it logged in. So a list stands only for sessions that logged in between the same two grants.
+
+At first the pool missed tables that only another user's trigger, routine or view may write. Those show to whoever can use them, even by a role or a column's right, but their text is hidden.
+
+| option | verdict |
 | --- | --- |
-| A table that is made or converted while a branch runs, by that branch | It would take the counts before each statement |
-| A table that only another user's trigger, routine or view may write | The pool's user may not even list it |
+| Read their text | It takes rights that few programs have, and a parser |
+| Refuse each user who cannot list all tables | It refuses nearly all. MySQL gets this, since it hides triggers |
+| **Refuse such code, and idle roles, unless named or the user can list all tables** | One grant that reads no row is the way out. `SHOW CREATE TABLE` of a table that cannot exist shows whether the user has it |
+| Read warning 1196 after the rollback | It is lost with a session that is ended, as for each deadlock |
+| **After an abort, check again if DDL has run** | It reports [what cannot be prevented](bugs/java-engine-check-misses-some-tables.md). It costs a query for each abort, and also reports a branch that wrote nothing there |
 
 ## Loads
 | option | verdict |
 | --- | --- |
 | Look for a loader among the sessions | What we had. It missed one that stalls, and took a bulk writer for one |
 | The table's `create_time` | In MariaDB that is the time of a file's last change, so by itself a `chown` would stop the program. It [only tells apart servers with equal ids](bugs/java-load-into-a-new-server-passes.md) |
-| **The table's oid, or InnoDB's `table_id`, with its server** | It changes with a load, and survives a restart. So does `OPTIMIZE` change it, which costs one statement |
+| **The table's oid, or InnoDB's `table_id` with its server** | It changes with a load, and survives a restart. So does `OPTIMIZE` change it, which costs one statement |
 | Accept by a command of Amalgam's | One for each name and host. **A row in the table** serves them all, and a later dump cannot replay it, since it names the identity |
 
 A branch checks again after it has written its receipt. Otherwise a session that was lent just before a load could read in the middle of it.
 
-A replica of MariaDB numbers its tables itself, and a failover must not wait for an operator. So a server with another `server_id` is accepted if it has replicated, as `gtid_slave_pos` or Galera shows. A fresh server with a dump has not.
+**Another server.** A replica of MariaDB numbers its tables itself, and a `chown` moves their time. Two guesses let those pass: that a server which has replicated is a replica, and that a time from before the server's start is no load. [Each let a load pass too](bugs/java-load-into-another-server-may-pass.md), so both are gone.
 
-Three loads pass, which is why the manual says to stop all programs for one: a load that a name meets at its very first start; one into a server that has replicated, under another id; and one into a fresh MariaDB with the same ids, which has restarted since. [The last two are an open bug](bugs/java-load-into-another-server-may-pass.md).
+| option | verdict |
+| --- | --- |
+| Compare GTID positions | A dump can set them |
+| The program lists its replicas' ids | A replica that is rebuilt from a dump keeps its id |
+| **The operator's row, written in advance** | It replicates, names one table on one server, and took no new code. A `chown` now waits for the operator |
+| **In PostgreSQL, a row that names the transaction that wrote it** | As [in the adapter](postgres-loads.md). It replaces the `system_identifier`, which servers from one image share, and which some users may not read |
+
+A pool for PostgreSQL writes that row itself only if its log has no table or 0.3.0's name for this one, and the key is as old as the table. A load makes the key later, unless it is one transaction.
+In MariaDB, a name's very first start accepts whichever table it finds, for itself alone. That name has no commit yet, and the manual says to start none during a load.
 
 **Cost.** One more query for each branch. It was not timed. MySQL's queries were not run: there the identity is the `create_time`, which MySQL 8 keeps in its dictionary.

@@ -19,8 +19,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
 |  | [A log that has met its disk's limit keeps more files at rest than one that never has](idle-log-keeps-the-spares-of-a-shortage.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
-|  | [Through a Java pool, a row in a MariaDB table without XA outlives its abort if the pool could not see that table](java-engine-check-misses-some-tables.md) | open |
-|  | [A Java pool may serve an unfinished load into another MariaDB server](java-load-into-another-server-may-pass.md) | open |
 |  | [A Java program is refused, until an operator accepts it, after a migration has made one of its PostgreSQL tables anew outside its pools](java-outside-migration-is-taken-for-a-restore.md) | open |
 |  | [A Java cycle lasts until a deadline if it passes a MariaDB pool with another default database, an outside reader, or a PostgreSQL row's second sharer](java-pool-misses-rare-waits.md) | open |
 |  | [On PostgreSQL, Java transactions at the default level run one at a time, so a long one holds up the others](java-postgres-transactions-take-turns.md) | open |
@@ -77,6 +75,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better](false-word-loses-commits.md) | bound |
 |  | [A host that is silent for a second, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | bound |
 |  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | bound |
+|  | [Through a Java pool, a row outlives its abort if another client makes its MariaDB table without XA during that branch](java-engine-check-misses-some-tables.md) | bound |
 |  | [A resource that a Java program registers unchecked can lose a commit without being refused](java-enlisted-resource-is-not-watched.md) | bound |
 |  | [A Java pool serves a table that another client has refilled, or restored alone in MariaDB](java-refilled-table-goes-unnoticed.md) | bound |
 |  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | bound |
@@ -389,6 +388,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java transaction can see half of a commit through a full-text search that its user cannot see, if the same statement spells another that does not run](java-hidden-search-takes-anothers-place.md) | fixed |
 |  | [`setTransactionIsolation` in a Java transaction on MariaDB succeeds and does nothing](java-isolation-setter-does-nothing.md) | fixed |
 |  | [A Java pool serves half of a dump in a new MariaDB, whose ids are those of the former one](java-load-into-a-new-server-passes.md) | fixed |
+|  | [A Java pool may serve an unfinished load into another server](java-load-into-another-server-may-pass.md) | fixed |
 |  | [A Java transaction that sets a role in PostgreSQL stays prepared after its commit](java-local-role-leaves-a-commit-prepared.md) | fixed |
 |  | [A Java transaction that turns `synchronous_commit` off votes before its standby has the branch](java-local-synchronous-commit-skips-the-standby.md) | fixed |
 |  | [A Java pool goes on with a database that has lost commits](java-lost-commit-goes-unnoticed.md) | fixed |

@@ -9,6 +9,6 @@ Found by an independent check.
 
 **Cause.** The pool knew `amalgam_branches` by its `table_id` and the `server_id`. Both repeat as a rule: the second is 1 by default, and that table is often the first that is made, and the first in a dump.
 
-**Fix.** The table's `create_time` belongs to its identity. That also moves with a `chown` or a rename, so a new time passes if it is from before the server's start, or if the pool has seen that id in the same run of the server. [Two such loads still pass](java-load-into-another-server-may-pass.md).
+**Fix.** The table's `create_time` belongs to its identity. That also moves with a `chown` or a rename. Exceptions for those [let other loads pass](java-load-into-another-server-may-pass.md), and are gone.
 
 **Tests.** `MoveTest`, with real servers.

@@ -1,18 +1,17 @@
 ---
-state: open
-kind: wrong answer
-note: >
-  That server has replicated, or has the former one's ids and was restarted. Start the programs only after a load has ended without an error.
+state: fixed
 ---
-# A Java pool may serve an unfinished load into another MariaDB server
+# A Java pool may serve an unfinished load into another server
 
-Known from reading the code, and reproduced by its tests. Transactions miss the rows that were not loaded.
+Known from reading the code, and reproduced by its tests. Transactions missed the rows that were not loaded.
 
-| the server | the pool takes it for |
+| the server | the pool took it for |
 | --- | --- |
-| has another `server_id`, and has replicated at some time | a replica that takes over |
-| has the same `server_id` and `table_id`, and has restarted since the load, before any pool saw it | the former server, after a `chown` of its files |
+| MariaDB, with another `server_id`, which has replicated at some time | a replica that takes over |
+| MariaDB, with the same `server_id` and `table_id`, which has restarted since the load | the former server, after a `chown` of its files |
+| PostgreSQL, with the same oid, and a `system_identifier` that is the same or hidden | the former server |
 
-**Why it is open.** MariaDB shows a user no identity of its data directory. To refuse both would make each failover wait for an operator, and each start on a volume whose modes Kubernetes resets.
+**Fix.** [The guesses are gone](../java-databases.md#loads). In MariaDB any other identity needs the operator's row, which may be written in advance for a replica. In PostgreSQL each new session must find a row that no dump can copy.
+A pool whose daemon was away for a moment could also take its log for empty, and accept any table. It now refuses then. That race has no test.
 
-**Tests.** `MoveTest.expectedToFailLoadIntoServerThatHasReplicatedIsRefused` and `expectedToFailLoadIntoNewServerIsRefusedAfterItsRestart`.
+**Tests.** `MoveTest`, with real servers. `TableTest.loadThatKeepsTheTablesOidIsRefusedUntilItIsAccepted` and `newNameDoesNotAcceptLoadForTheOthers`.

@@ -2,11 +2,15 @@ import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
 
 import amalgam.AbortedException;
+import amalgam.Amalgam;
+import amalgam.AmalgamException;
 import amalgam.Reason;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
+import javax.transaction.HeuristicMixedException;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Test;
@@ -97,12 +101,9 @@ public class EngineTest extends Fixture {
   @Test
   public void oneThatTheUserCanOnlyReadIsAccepted() throws Exception {
     makeTable("MyISAM");
+    var books = amalgam.dataSource(cell, newUser());
     var user = cell + "@localhost";
-    Rig.sql("CREATE USER " + user);
-    Rig.sql("GRANT PROCESS ON *.* TO " + user);
-    Rig.sql("GRANT ALL ON test.* TO " + user);
-    Rig.sql("GRANT SELECT ON " + cell + ".notes TO " + user);
-    var books = amalgam.dataSource(cell, new MariaDbDataSource(Rig.url().replace("root", cell)));
+    grant("SELECT ON @.notes");
     var read = "SELECT n FROM " + cell + ".notes";
     for (var right : List.of("DELETE", "INSERT", "UPDATE (n)")) {
       assertEquals("committed", result(once(20, () -> Biller.sql(books, read))));
@@ -112,32 +113,140 @@ public class EngineTest extends Fixture {
     }
   }
 
-  /** Open: journal/bugs/java-engine-check-misses-some-tables.md. */
+  private MariaDbDataSource newUser() throws SQLException {
+    Rig.sql("CREATE USER " + cell + "@localhost");
+    grant("PROCESS ON *.*");
+    grant("ALL ON test.*");
+    return new MariaDbDataSource(Rig.url().replace("root", cell));
+  }
+
+  /** The test's database stands for "@". */
+  private void grant(String right) throws SQLException {
+    Rig.sql("GRANT " + right.replace("@", cell) + " TO " + cell + "@localhost");
+  }
+
+  /** The bound of journal/bugs/java-engine-check-misses-some-tables.md. */
   @Test
-  public void expectedToFailRowInOneThatIsMadeDuringItsBranchIsUndone() throws Exception {
+  public void rowInOneThatAnotherClientMakesDuringItsBranchStaysAndIsReported() throws Exception {
     var books = amalgam.dataSource(cell, database);
     manager.begin();
+    writeOneThatIsMadeMeanwhile(books);
+    assertSays(cell + ".notes", assertThrows(AmalgamException.class, manager::rollback));
+    assertEquals(List.of("1"), Biller.sql(database, "SELECT n FROM notes"));
+    dropTable();
+
+    manager.begin();
+    writeOneThatIsMadeMeanwhile(books);
+    manager.setRollbackOnly();
+    assertSays(cell + ".notes", assertThrows(HeuristicMixedException.class, manager::commit));
+  }
+
+  private void writeOneThatIsMadeMeanwhile(DataSource books) throws SQLException {
     ReceiptTest.bill(books);
     makeTable("MyISAM");
     Biller.sql(books, NOTE);
-    manager.rollback();
-    assertEquals("it should be empty", List.of("1"), Biller.sql(database, "SELECT n FROM notes"));
   }
 
-  /** Open: journal/bugs/java-engine-check-misses-some-tables.md. */
   @Test
-  public void expectedToFailRowThatAnotherUsersTriggerWritesIsUndone() throws Exception {
+  public void abortThatMayHaveLeftSuchRowIsNotRetriedEvenIfItsSessionWasLost() throws Exception {
+    var books = amalgam.dataSource(cell, database);
+    var tries = new AtomicInteger();
+    Amalgam.Work<?, SQLException> work =
+        txn -> {
+          tries.incrementAndGet();
+          writeOneThatIsMadeMeanwhile(books);
+          Rig.sql("KILL " + Biller.sql(books, "SELECT CONNECTION_ID()").get(0));
+          return ReceiptTest.bill(books);
+        };
+    var error = assertThrows(AmalgamException.class, () -> amalgam.transact(work));
+    assertSays("may have kept rows", error);
+    assertEquals(1, tries.get());
+  }
+
+  @Test
+  public void harmlessDdlBesideBranchLeavesItsRollbackClean() throws Exception {
+    var books = amalgam.dataSource(cell, database);
+    manager.begin();
+    ReceiptTest.bill(books);
+    makeTable("InnoDB");
+    Biller.sql(books, NOTE);
+    manager.rollback();
+    assertEquals(List.of(), Biller.sql(database, "SELECT n FROM notes"));
+  }
+
+  @Test
+  public void anotherUsersCodeVetoesBranchesUnlessItIsNamed() throws Exception {
+    makeTable("MyISAM");
+    var login = newUser();
+    grant("INSERT (n) ON @.bills");
+    grant("EXECUTE ON @.*");
+    var books = amalgam.dataSource(cell, login);
+    var trusting = amalgam.dataSource(Rig.newCell(), login, Set.of(cell + ".note"));
+    var bill = "INSERT INTO " + cell + ".bills VALUES (1)";
+    for (var code :
+        List.of(
+            "TRIGGER note AFTER INSERT ON bills FOR EACH ROW " + NOTE,
+            "PROCEDURE note() " + NOTE,
+            "FUNCTION note() RETURNS INT BEGIN " + NOTE + "; RETURN 1; END",
+            "VIEW note AS SELECT n FROM notes")) {
+      assertEquals("committed", result(once(20, () -> Biller.sql(books, bill))));
+      Biller.sql(database, "CREATE " + code);
+      if (code.startsWith("VIEW")) {
+        grant("INSERT ON @.note");
+      }
+      assertEquals(code, "VETOED", result(once(20, () -> Biller.sql(books, bill))));
+      var error = assertThrows(SQLException.class, () -> amalgam.dataSource("late", login));
+      assertSays(cell + ".note (", error);
+      assertEquals("committed", result(once(20, () -> Biller.sql(trusting, "SELECT 1"))));
+      Biller.sql(database, "DROP " + code.split(" ")[0] + " note");
+    }
+    assertEquals(List.of(), Biller.sql(database, "SELECT n FROM notes"));
+  }
+
+  @Test
+  public void userWhoMayListAllTablesNeedsNoNamesOnceAllHaveXa() throws Exception {
     makeTable("MyISAM");
     Biller.sql(database, "CREATE TRIGGER note AFTER INSERT ON bills FOR EACH ROW " + NOTE);
-    var user = cell + "@localhost";
-    Rig.sql("CREATE USER " + user);
-    Rig.sql("GRANT PROCESS ON *.* TO " + user);
-    Rig.sql("GRANT ALL ON test.* TO " + user);
-    Rig.sql("GRANT INSERT ON " + cell + ".bills TO " + user);
-    var books = amalgam.dataSource(cell, new MariaDbDataSource(Rig.url().replace("root", cell)));
+    var login = newUser();
+    grant("INSERT ON @.bills");
+    var blind = assertThrows(SQLException.class, () -> amalgam.dataSource(cell, login));
+    assertSays("GRANT REFERENCES ON *.*", blind);
+    grant("REFERENCES ON *.*");
+    var seeing = assertThrows(SQLException.class, () -> amalgam.dataSource(cell, login));
+    assertSays(cell + ".notes (MyISAM)", seeing);
+    makeTable("InnoDB");
+    var books = amalgam.dataSource(cell, login);
     manager.begin();
     Biller.sql(books, "INSERT INTO " + cell + ".bills VALUES (1)");
     manager.rollback();
-    assertEquals("it should be empty", List.of("1"), Biller.sql(database, "SELECT n FROM notes"));
+    assertEquals(List.of(), Biller.sql(database, "SELECT n FROM notes"));
+  }
+
+  @Test
+  public void roleThatBranchCouldTakeOnIsRefusedUnlessItIsNamed() throws Exception {
+    var login = newUser();
+    Rig.sql("CREATE ROLE clerk");
+    grant("clerk");
+    var error = assertThrows(SQLException.class, () -> amalgam.dataSource(cell, login));
+    assertSays("clerk (role)", error);
+    amalgam.dataSource(Rig.newCell(), login, Set.of("clerk"));
+    Rig.sql("SET DEFAULT ROLE clerk FOR " + cell + "@localhost");
+    amalgam.dataSource(cell, login);
+  }
+
+  /** A session keeps the rights on all tables with which it has logged in. */
+  @Test
+  public void whatAnOlderSessionSeesDoesNotVouchForOneWithMoreRights() throws Exception {
+    makeTable("MyISAM");
+    var books = amalgam.dataSource(cell, newUser());
+    try (var older = books.getConnection()) {
+      older.createStatement().execute("SELECT 1");
+    }
+    grant("INSERT ON *.*");
+    once(20, () -> Biller.sql(books, "SELECT 1")).get();
+    var note = "INSERT INTO " + cell + ".notes VALUES (1)";
+    try (var older = books.getConnection()) {
+      assertEquals("VETOED", result(once(20, () -> Biller.sql(books, note))));
+    }
   }
 }

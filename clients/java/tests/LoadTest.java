@@ -33,6 +33,20 @@ public class LoadTest extends Fixture {
     Biller.sql(operator, refusal.getMessage().split("run there: ")[1]);
   }
 
+  /** The manual's name for this server's copy of the table. */
+  static String identity(DataSource server) throws SQLException {
+    var query =
+        "SELECT CONCAT(table_id, '@', @@server_id, '@', UNIX_TIMESTAMP(create_time))"
+            + " FROM information_schema.INNODB_SYS_TABLES, information_schema.TABLES"
+            + " WHERE name = CONCAT(REPLACE(DATABASE(), '-', '@002d'), '/amalgam_branches')"
+            + " AND table_schema = DATABASE() AND table_name = 'amalgam_branches'";
+    return Biller.sql(server, query).get(0);
+  }
+
+  static void acceptInAdvance(DataSource primary, String identity) throws SQLException {
+    Biller.sql(primary, "INSERT INTO amalgam_branches VALUES ('loaded', ?, '0', 0)", identity);
+  }
+
   /** Loads a dump of the database, up to the rows of its last table. */
   private void loadAllButTheBills() throws Exception {
     var login = " --no-defaults -u root -S mariadb.socket Shop-" + cell;

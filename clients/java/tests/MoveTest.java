@@ -51,6 +51,11 @@ public class MoveTest extends Fixture {
       Thread.sleep(2000);
     }
 
+    void catchUpWith(Server primary) throws SQLException {
+      var position = primary.sql("SELECT @@gtid_binlog_pos").get(0);
+      assertEquals(List.of("0"), sql("SELECT MASTER_GTID_WAIT('" + position + "', 60)"));
+    }
+
     void kill() throws InterruptedException {
       process.destroyForcibly().waitFor();
     }
@@ -102,7 +107,7 @@ public class MoveTest extends Fixture {
   }
 
   @Test
-  public void replicaTakesOverWithoutAnOperator() throws Exception {
+  public void replicaThatWasNamedInAdvanceTakesOverWithoutAnOperator() throws Exception {
     var primary = new Server(1);
     var replica = new Server(2);
     replica.sql("CREATE TABLE shifts_the_ids (n INT)");
@@ -110,10 +115,11 @@ public class MoveTest extends Fixture {
     replica.sql(source.formatted(Rig.ADDRESS, primary.port));
     replica.sql("START SLAVE");
     var books = billAt(primary);
+    replica.catchUpWith(primary);
+    LoadTest.acceptInAdvance(primary.database, LoadTest.identity(replica.database));
     amalgam.transact(txn -> ReceiptTest.bill(books) + store("add"));
     amalgam.close();
-    var position = primary.sql("SELECT @@gtid_binlog_pos").get(0);
-    assertEquals(List.of("0"), replica.sql("SELECT MASTER_GTID_WAIT('" + position + "', 60)"));
+    replica.catchUpWith(primary);
     primary.kill();
     replica.sql("STOP SLAVE");
     replica.sql("RESET SLAVE ALL");
@@ -122,7 +128,10 @@ public class MoveTest extends Fixture {
 
   @Test
   public void loadIntoNewServerWithTheSameIdsIsRefusedUntilItIsAccepted() throws Exception {
-    var second = loadAllButTheBills(1);
+    assertRefusedUntilAccepted(loadAllButTheBills(1));
+  }
+
+  private void assertRefusedUntilAccepted(Server second) throws Exception {
     try (var next = Rig.connect(0)) {
       var books = reopen(next, second.database);
       assertThrows(SQLException.class, books::getConnection);
@@ -132,32 +141,31 @@ public class MoveTest extends Fixture {
     }
   }
 
-  /** Kubernetes does this to a volume before each start. */
+  /** Nothing tells this from a load into a new server that has restarted. */
   @Test
-  public void changeOfTheFilesModesBetweenTwoRunsIsNoLoad() throws Exception {
+  public void changeOfTheFilesModesWaitsForTheOperator() throws Exception {
     var server = new Server(1);
     final var books = billAt(server);
     server.kill();
-    Thread.sleep(1000);
+    Thread.sleep(1100);
     shell("chmod -R g+r " + server.folder + "/data");
     server.start();
+    LoadTest.acceptLoad(books, server.database);
     assertEquals(List.of("1"), amalgam.transact(txn -> Biller.sql(books, BILLS)));
   }
 
-  /** Open: journal/bugs/java-load-into-another-server-may-pass.md. */
   @Test
-  public void expectedToFailLoadIntoNewServerIsRefusedAfterItsRestart() throws Exception {
+  public void loadIntoNewServerIsRefusedAfterItsRestart() throws Exception {
     var second = loadAllButTheBills(1);
     second.kill();
     second.start();
-    assertEquals("it should be refused", List.of(), billsAt(second));
+    assertRefusedUntilAccepted(second);
   }
 
-  /** Open: journal/bugs/java-load-into-another-server-may-pass.md. */
   @Test
-  public void expectedToFailLoadIntoServerThatHasReplicatedIsRefused() throws Exception {
+  public void loadIntoServerThatHasReplicatedIsRefused() throws Exception {
     var second = loadAllButTheBills(2);
     second.sql("SET GLOBAL gtid_slave_pos = '1-1-1'");
-    assertEquals("it should be refused", List.of(), billsAt(second));
+    assertRefusedUntilAccepted(second);
   }
 }

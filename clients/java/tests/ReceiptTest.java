@@ -50,7 +50,10 @@ public class ReceiptTest extends Fixture {
     Biller.sql(database, swap);
     assertEquals("FAILURE", result(once(10, () -> bill(books))));
     assertSays("lacks", assertThrows(SQLException.class, books::getConnection));
+    // A rename gives the table a new time, which has whole seconds.
+    Thread.sleep(1100);
     Biller.sql(database, swap);
+    LoadTest.acceptLoad(books, database);
     amalgam.transact(txn -> bill(books));
   }
 

@@ -6,6 +6,7 @@ import amalgam.Amalgam;
 import amalgam.Reason;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import javax.sql.DataSource;
@@ -22,6 +23,9 @@ public class SearchTest extends Fixture {
   private static final String WRITE =
       "SET STATEMENT innodb_lock_wait_timeout = 0 FOR INSERT hidden.memos SET memo = ''";
 
+  /** The tests make views and routines there, as another user. */
+  private static final Set<String> UNCHECKED = Set.of("hidden.*", "test.*");
+
   private DataSource own;
 
   /** The user may use its schema, but read no definition. */
@@ -34,7 +38,7 @@ public class SearchTest extends Fixture {
     var rights = "SELECT, INSERT, UPDATE, DELETE, CREATE, EXECUTE";
     Rig.sql("GRANT " + rights + " ON hidden.* TO reader@localhost");
     var login = Rig.url().replace("/test?user=root", "/hidden?user=reader&password=x");
-    own = amalgam.dataSource(cell, new MariaDbDataSource(login));
+    own = amalgam.dataSource(cell, new MariaDbDataSource(login), UNCHECKED);
   }
 
   /** The next test's user starts with no rights. */
@@ -323,7 +327,7 @@ public class SearchTest extends Fixture {
     Rig.sql("CREATE VIEW cellar.found AS " + search);
     Rig.sql("CREATE VIEW hidden.front AS SELECT n FROM cellar.found");
     var login = Rig.url().replace("/test?user=root", "/hidden?user=reader&password=x");
-    own = amalgam.dataSource(Rig.newCell(), new MariaDbDataSource(login));
+    own = amalgam.dataSource(Rig.newCell(), new MariaDbDataSource(login), UNCHECKED);
   }
 
   @Test

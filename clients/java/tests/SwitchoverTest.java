@@ -30,7 +30,7 @@ public class SwitchoverTest extends Fixture {
   @After
   public void resetServerId() throws Exception {
     amalgam.close();
-    Rig.sql("SET GLOBAL server_id = 1, GLOBAL read_only = 0, GLOBAL gtid_slave_pos = ''");
+    Rig.sql("SET GLOBAL server_id = 1, GLOBAL read_only = 0");
   }
 
   private XADataSource balancer() {
@@ -42,8 +42,9 @@ public class SwitchoverTest extends Fixture {
     var next = ReceiptTest.newDatabase(cell + "_next");
     Biller.sql(next, "CREATE TABLE amalgam_branches LIKE " + cell + ".amalgam_branches");
     Biller.sql(next, "INSERT amalgam_branches SELECT * FROM " + cell + ".amalgam_branches");
+    LoadTest.acceptInAdvance(next, LoadTest.identity(next).replaceFirst("@\\d+@", "@2@"));
     primary = next;
-    Rig.sql("SET GLOBAL server_id = 2, GLOBAL gtid_slave_pos = '0-1-1'");
+    Rig.sql("SET GLOBAL server_id = 2");
   }
 
   @Test
@@ -56,10 +57,10 @@ public class SwitchoverTest extends Fixture {
   }
 
   @Test
-  public void copyOnServerThatHasNeverReplicatedCountsAsLoad() throws Exception {
+  public void copyThatNobodyHasNamedCountsAsLoad() throws Exception {
     amalgam.close();
     switchOver();
-    Rig.sql("SET GLOBAL gtid_slave_pos = ''");
+    Biller.sql(primary, "DELETE FROM amalgam_branches WHERE resource_id = 'loaded'");
     try (var second = Rig.connect(0)) {
       var loaded = reopen(second, primary);
       LoadTest.acceptLoad(loaded, primary);

@@ -13,6 +13,8 @@ import org.postgresql.ds.PGSimpleDataSource;
 public class TableTest extends PostgresFixture {
   private static final String BILL = "INSERT INTO bills VALUES (1)";
   private static final String REMAKE = "DROP TABLE bills; CREATE TABLE bills (n INT)";
+  private static final String OWN_ROWS =
+      "SELECT txn FROM amalgam_branches WHERE resource_id <> 'loaded'";
   private static final String NOTES = "SELECT number FROM amalgam_branches WHERE txn = 'bills'";
   private final PGSimpleDataSource operator = new PGSimpleDataSource();
   private String address;
@@ -73,7 +75,7 @@ public class TableTest extends PostgresFixture {
 
   @Test
   public void wholeDumpIsAcceptedAndItsTablesAreWatched() throws Exception {
-    Rig.eventually(() -> Biller.sql(operator, "TABLE amalgam_branches").size() == 2);
+    Rig.eventually(() -> Biller.sql(operator, OWN_ROWS).size() == 2);
     tool("pg_dump -Fc -f whole.dump");
     tool("pg_restore --clean whole.dump");
     LoadTest.acceptLoad(own, operator);
@@ -85,9 +87,51 @@ public class TableTest extends PostgresFixture {
     assertEquals("committed", ending(BILL));
   }
 
+  /** A new server may give the table its former oid, and have the former one's identifier. */
+  @Test
+  public void loadThatKeepsTheTablesOidIsRefusedUntilItIsAccepted() throws Exception {
+    Rig.eventually(() -> Biller.sql(operator, OWN_ROWS).size() == 2);
+    amalgam.close();
+    tool("pg_dump -Fc -a -t amalgam_branches -f rows.dump");
+    Biller.sql(operator, "TRUNCATE amalgam_branches");
+    tool("pg_restore rows.dump");
+    try (var next = Rig.connect(0)) {
+      var loaded = reopen(next, postgres(address));
+      LoadTest.acceptLoad(loaded, operator);
+      Biller.sql(operator, "VACUUM FULL FREEZE amalgam_branches");
+      try (var first = loaded.getConnection();
+          var second = loaded.getConnection()) {
+        next.transact(txn -> Biller.sql(loaded, BILL));
+      }
+    }
+  }
+
+  @Test
+  public void tableThatWasNeverLoadedNeedsNoStatementEvenWithAnotherOwner() throws Exception {
+    amalgam.close();
+    Biller.sql(operator, "DELETE FROM amalgam_branches WHERE resource_id = 'loaded'");
+    Biller.sql(operator, "ALTER TABLE amalgam_branches OWNER TO pg_monitor");
+    Biller.sql(operator, "REINDEX TABLE CONCURRENTLY amalgam_branches");
+    try (var next = Rig.connect(0)) {
+      var newcomer = next.dataSource(Rig.newCell(), postgres(address));
+      next.transact(txn -> Biller.sql(newcomer, BILL));
+    }
+  }
+
+  @Test
+  public void newNameDoesNotAcceptLoadForTheOthers() throws Exception {
+    Rig.eventually(() -> Biller.sql(operator, OWN_ROWS).size() == 2);
+    tool("pg_dump -Fc -f joined.dump");
+    tool("pg_restore --clean joined.dump");
+    var newcomer = amalgam.dataSource(Rig.newCell(), postgres(address));
+    assertSays("dump", assertThrows(SQLException.class, newcomer::getConnection));
+    LoadTest.acceptLoad(own, operator);
+    amalgam.transact(txn -> Biller.sql(newcomer, "SELECT 1"));
+  }
+
   @Test
   public void loadThatStallsIsRefusedHoweverLongItIsQuiet() throws Exception {
-    Rig.eventually(() -> Biller.sql(operator, "TABLE amalgam_branches").size() == 2);
+    Rig.eventually(() -> Biller.sql(operator, OWN_ROWS).size() == 2);
     tool("pg_dump -Fc -f stalls.dump");
     Callable<?> begunBefore =
         () -> {

@@ -116,7 +116,8 @@ public final class Amalgam implements AutoCloseable {
    * The same for a MariaDB or MySQL whose user may write tables of an engine without XA, such as
    * MyISAM. Their rows outlive an abort, and their reads keep no locks.
    *
-   * @param uncheckedTables all of those, each as TABLE, DATABASE.TABLE or DATABASE.*
+   * @param uncheckedTables all of those, and the triggers, routines, views and roles that may write
+   *     what the user cannot list. Each is NAME, DATABASE.NAME or DATABASE.*
    */
   public DataSource dataSource(String name, XADataSource database, Set<String> uncheckedTables)
       throws SQLException {

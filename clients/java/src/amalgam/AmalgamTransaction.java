@@ -205,6 +205,7 @@ public final class AmalgamTransaction implements Transaction {
     } finally {
       complete(outcome);
     }
+    checkNothingRemains();
     if (isDamaged()) {
       throw new AmalgamException("a resource has decided its part of " + id + " by itself");
     }
@@ -224,6 +225,16 @@ public final class AmalgamTransaction implements Transaction {
       status = Status.STATUS_ROLLEDBACK;
     }
     complete(Status.STATUS_ROLLEDBACK);
+    checkNothingRemains();
+  }
+
+  /** An abort that may have left rows is not reported as one, so nobody tries again. */
+  private void checkNothingRemains() {
+    for (PooledBranch branch : pooled) {
+      if (branch.remains != null) {
+        throw new AmalgamException(branch.remains);
+      }
+    }
   }
 
   @Override
@@ -685,7 +696,8 @@ public final class AmalgamTransaction implements Transaction {
   }
 
   private boolean isDamaged() {
-    return branches().anyMatch(Branch::isDamaged);
+    return branches().anyMatch(Branch::isDamaged)
+        || pooled.stream().anyMatch(branch -> branch.remains != null);
   }
 
   private EnlistedBranch branchOf(XAResource xa) {

@@ -21,6 +21,8 @@ final class BranchLease extends Lease {
 
   final BranchId id;
   final Label label;
+  /** That at which MariaDB's or MySQL's tables were found fit for its branch, or null. */
+  volatile DdlCache.Stamp stamp;
   /** Those whose end the program has not yet heard of. */
   private final AtomicInteger statements = new AtomicInteger();
 
@@ -295,7 +297,7 @@ final class BranchLease extends Lease {
   private void begin(String first, List<Session> kin) throws Exception {
     session().start(this, first, kin);
     Receipts.write(label, session());
-    pool.checkTables(session());
+    stamp = pool.checkTables(session());
     for (String sql : preparedEarly) {
       session().admitPrepare(sql);
     }

@@ -5,12 +5,19 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Refuses the tables of MariaDB or MySQL whose rows would outlive an abort, such as MyISAM's. */
+/**
+ * Refuses a user of MariaDB or MySQL who may write rows that would outlive an abort, such as
+ * MyISAM's. A deputy is a trigger, routine, view or role with other rights than the session's. It
+ * may write any table, so beside one the user must be able to list them all.
+ */
 final class Engines {
+  private static final int NO_SUCH_DATABASE = 1049;
   private static final int DENIED = 1142;
+  private static final int NO_SUCH_TABLE = 1146;
   private static final int NAMED_MAX = 10;
   private static final String WITHOUT_XA =
       "/*M! SET STATEMENT lock_wait_timeout = 0 FOR */"
@@ -21,38 +28,112 @@ final class Engines {
   private static final String WRITABLE_COLUMN =
       "SELECT 1 FROM information_schema.COLUMNS WHERE table_schema = ? AND table_name = ?"
           + " AND privileges RLIKE 'insert|update'";
+  /** A trigger shows to whoever may fire it, but its definer may be hidden. */
+  private static final String DEPUTIES =
+      "SET STATEMENT lock_wait_timeout = 0 FOR SELECT place, name, kind, DATABASE() FROM ("
+          + "SELECT trigger_schema place, trigger_name name, 'trigger' kind, definer"
+          + " FROM information_schema.TRIGGERS"
+          + " UNION ALL SELECT routine_schema, routine_name, 'routine', definer"
+          + " FROM information_schema.ROUTINES WHERE security_type <> 'INVOKER'"
+          + " UNION ALL SELECT table_schema, table_name, 'view', definer"
+          + " FROM information_schema.VIEWS WHERE security_type <> 'INVOKER') code"
+          + " WHERE place NOT IN ('mysql', 'sys') AND NOT BINARY definer <=> BINARY CURRENT_USER()";
+
+  private static final String IDLE_ROLES =
+      "SELECT DISTINCT role_name FROM information_schema.APPLICABLE_ROLES WHERE BINARY role_name"
+          + " NOT IN (SELECT BINARY IFNULL(role_name, '') FROM information_schema.ENABLED_ROLES)";
 
   private final Set<String> named;
-  private final DdlCache<List<String>> refused = new DdlCache<>(this::list);
+  /** Empty if there is none. */
+  private final DdlCache<String> objections = new DdlCache<>(this::findObjection);
 
-  /** Each of the tables that the program accepts is TABLE, DATABASE.TABLE or DATABASE.*. */
+  /** Each of those that the program accepts is NAME, DATABASE.NAME or DATABASE.*. */
   Engines(Set<String> named) {
     this.named = Set.copyOf(named);
   }
 
   /** Why no branch may run in this session, or null. */
-  String objection(Session session, String stamp) throws SQLException {
-    List<String> tables = refused.get(session, stamp);
-    if (tables.isEmpty()) {
-      return null;
-    }
-    return "an abort could not undo a write to "
-        + tables.stream().limit(NAMED_MAX).collect(Collectors.joining(", "))
-        + (tables.size() > NAMED_MAX ? " and others" : "")
-        + ". Change the engine to InnoDB, or take this user's right to write there. To accept"
-        + " that, name each among the uncheckedTables of dataSource";
+  String objection(Session session, DdlCache.Stamp stamp) throws SQLException {
+    String why = objections.get(session, stamp);
+    return why.isEmpty()
+        ? null
+        : why + ". To accept the risk, name each among the uncheckedTables of dataSource";
   }
 
-  private List<String> list(Session session) throws SQLException {
-    List<String> tables = new ArrayList<>();
-    for (String[] row : session.rows(WITHOUT_XA)) {
-      String name = row[0] + "." + row[1];
-      var spellings = Stream.of(name, row[0] + ".*", row[0].equals(row[3]) ? row[1] : name);
-      if (spellings.noneMatch(named::contains) && mayWrite(new Table(row[0], row[1]), session)) {
-        tables.add(name + " (" + row[2] + ")");
+  /** Whether there was no objection at this stamp, with no DDL under way. */
+  boolean passed(DdlCache.Stamp stamp) {
+    return "".equals(objections.peek(stamp));
+  }
+
+  private String findObjection(Session session) throws SQLException {
+    List<String[]> tables = unnamed(session.rows(WITHOUT_XA));
+    List<String[]> writable = new ArrayList<>();
+    for (String[] row : tables) {
+      if (mayWrite(new Table(row[0], row[1]), session)) {
+        writable.add(row);
       }
     }
-    return tables;
+    if (!writable.isEmpty()) {
+      return "an abort could not undo a write to "
+          + list(describe(writable))
+          + ". Change the engine to InnoDB, or take this user's right to write there";
+    }
+    boolean listsAll = mayListAllTables(session);
+    List<String> deputies = listsAll && tables.isEmpty() ? List.of() : deputies(session);
+    if (deputies.isEmpty()) {
+      return "";
+    } else if (listsAll) {
+      return "an abort could not undo a write to %s through %s. Change the engine to InnoDB"
+          .formatted(list(describe(tables)), list(deputies));
+    }
+    return list(deputies)
+        + " may write a table without XA that this user cannot list, which no abort could undo."
+        + " Let it list all tables, as by GRANT REFERENCES ON *.*";
+  }
+
+  private List<String> deputies(Session session) throws SQLException {
+    if (!(session instanceof MariaDbSession)) {
+      return List.of("any trigger that MySQL hides");
+    }
+    List<String> deputies = new ArrayList<>(describe(unnamed(session.rows(DEPUTIES))));
+    for (String[] role : session.rows(IDLE_ROLES)) {
+      if (!named.contains(role[0])) {
+        deputies.add(role[0] + " (role)");
+      }
+    }
+    return deputies;
+  }
+
+  /** Each row has a database, a name, a kind, and the session's database. */
+  private List<String[]> unnamed(List<String[]> rows) {
+    return rows.stream().filter(row -> spellings(row).noneMatch(named::contains)).toList();
+  }
+
+  private static Stream<String> spellings(String[] row) {
+    String name = row[0] + "." + row[1];
+    return Stream.of(name, row[0] + ".*", row[0].equals(row[3]) ? row[1] : name);
+  }
+
+  private static List<String> describe(List<String[]> rows) {
+    return rows.stream().map(row -> row[0] + "." + row[1] + " (" + row[2] + ")").toList();
+  }
+
+  private static String list(List<String> names) {
+    return names.stream().limit(NAMED_MAX).collect(Collectors.joining(", "))
+        + (names.size() > NAMED_MAX ? " and others" : "");
+  }
+
+  /** Only a user with a right on all tables is told that one is missing, in whichever database. */
+  private static boolean mayListAllTables(Session session) throws SQLException {
+    try {
+      session.run("SHOW CREATE TABLE `" + UUID.randomUUID() + "`.absent");
+      return false;
+    } catch (SQLException error) {
+      if (!session.isAlive()) {
+        throw error;
+      }
+      return error.getErrorCode() == NO_SUCH_TABLE || error.getErrorCode() == NO_SUCH_DATABASE;
+    }
   }
 
   /** No view shows the right to delete, if it comes from a role or a pattern. */

@@ -118,10 +118,11 @@ final class Pool implements DataSource {
 
   /**
    * Throws the abort if DDL has made the database unfit, perhaps since the session was lent. The
-   * branch has written its receipt, so no load can replace that table until it ends.
+   * branch has written its receipt, so no load can replace that table until it ends. Returns the
+   * stamp of MariaDB or MySQL, or else null.
    */
-  void checkTables(Session branch) throws SQLException {
-    String stamp = branch.isMySql() ? DdlCache.stamp(branch) : null;
+  DdlCache.Stamp checkTables(Session branch) throws SQLException {
+    DdlCache.Stamp stamp = branch.isMySql() ? DdlCache.stamp(branch) : null;
     Loads loads = receipts.loads;
     if (!(stamp == null ? loads.isAccepted(branch) : loads.isAccepted(branch, stamp))) {
       String why = "the database of " + resource.name + " has a new amalgam_branches";
@@ -130,6 +131,21 @@ final class Pool implements DataSource {
     String why = stamp == null ? null : engines.objection(branch, stamp);
     if (why != null) {
       throw AbortedException.of(Reason.VETOED, resource.name + " is refused, since " + why, null);
+    }
+    return stamp;
+  }
+
+  /**
+   * Why the rollback of a branch that began at this stamp may have left rows, or null. MariaDB's
+   * own warning of that would be lost with a session that is ended.
+   */
+  String objectionSince(DdlCache.Stamp began) throws SQLException {
+    if (observer.run(DdlCache::stamp).counts().equals(began.counts()) && engines.passed(began)) {
+      return null;
+    }
+    // Only a new session has the user's present rights.
+    try (Session session = openForRecovery()) {
+      return engines.objection(session, DdlCache.stamp(session));
     }
   }
 

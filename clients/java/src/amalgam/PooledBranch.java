@@ -1,5 +1,6 @@
 package amalgam;
 
+import java.lang.System.Logger.Level;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,9 @@ final class PooledBranch extends Branch {
   private static final int DESTROY_MILLIS = 1000;
 
   final BranchLease lease;
+  /** What its rollback may not have undone, or null. */
+  volatile String remains;
+
   private volatile boolean isInterruptible = true;
 
   PooledBranch(Pool pool, AmalgamTransaction transaction, BranchId id) {
@@ -86,6 +90,27 @@ final class PooledBranch extends Branch {
 
   @Override
   CompletableFuture<?> finish(boolean committed) {
+    CompletableFuture<?> finishing = finishSession(committed);
+    return committed || lease.stamp == null
+        ? finishing
+        : CompletableFuture.allOf(finishing, Workers.run(this::checkRollback));
+  }
+
+  /** Another client's DDL may have let it write a table without XA. */
+  private void checkRollback() {
+    try {
+      String why = lease.pool.objectionSince(lease.stamp);
+      if (why != null) {
+        String fault = "%s may have kept rows of the aborted %s. Since DDL beside that branch, %s";
+        remains = fault.formatted(resource.name, lease.label.txn(), why);
+        Resource.LOG.log(Level.ERROR, remains);
+      }
+    } catch (SQLException away) {
+      // Then the next branch is checked, and names the table.
+    }
+  }
+
+  private CompletableFuture<?> finishSession(boolean committed) {
     boolean mayBeInUse = lease.gate.lock.isLocked() || lease.isExposed();
     if (lease.gate.isShut() || stage == Stage.STARTED && mayBeInUse) {
       return lease.destroy().completeOnTimeout(null, DESTROY_MILLIS, TimeUnit.MILLISECONDS);

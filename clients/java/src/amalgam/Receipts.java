@@ -169,8 +169,9 @@ final class Receipts {
     }
     String acceptance = loads.admit(session);
     if (acceptance != null) {
-      String remedy = "Once the load has ended without an error, run there: " + acceptance;
-      throw refuse("has been loaded from a dump, which may not be whole yet", remedy);
+      String remedy = "Once any load has ended without an error, run there: " + acceptance;
+      String fault = "has been loaded from a dump, or is on another server or in other files";
+      throw refuse(fault + ", so it may not be whole", remedy);
     }
     if (cluster == null) {
       makeCounter(before.resource(), session);

@@ -58,7 +58,7 @@ class Session implements AutoCloseable {
 
   /** What tells its server from the primaries before and after it, once it was identified. */
   volatile String server = "unknown";
-  /** What DdlCache or Loads has learned of its server, which holds for the session's life. */
+  /** What DdlCache has learned of its server and its rights, which holds for its life. */
   volatile String origin;
   /** Those of the program's last statement, if one of ours has followed it. */
   volatile SQLWarning erasedWarnings;
