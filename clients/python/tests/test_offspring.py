@@ -12,7 +12,7 @@ import anyio
 import httpx
 import pytest
 import uvloop
-from helpers import once_async, serving
+from helpers import Interrupted, once_async, serving
 from mock_daemon import daemon_for, txn
 
 from amalgam import Aborted, AsyncHost, Vetoed
@@ -133,12 +133,12 @@ async def test_an_endpoints_thread_does_not_outlive_its_abort(cluster, to_thread
 
     client = httpx.AsyncClient(transport=httpx.ASGITransport(outer), base_url="http://sign")
     async with client, AsyncHost(cluster.socket(0)) as host:
-        with suppress(KeyError):
+        with suppress(Interrupted):
             async with host.transaction() as tx:
                 request = asyncio.create_task(tx.request(unchecked(client.post), "/"))
                 await asyncio.to_thread(has_begun.wait)
                 requests[0].cancel()
-                raise KeyError
+                raise Interrupted
         await sign.ended.wait()
         with suppress(Aborted):
             await request
