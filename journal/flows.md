@@ -28,7 +28,7 @@ The price is that a parent which checks stock, and a child that takes it, are ve
 ## Labels
 Daemons of 0.3.0 pass on up to 32 numbers in a call's `tasks`, and name 16 handlers. So a flow and a batch are one such number each, with the depth of the hop. The first hop at which two calls differ decides. Calls beyond those limits clash, unless no hop there has a label.
 
-The first flow has no label, and neither has a call that overlaps with none. A fan-out whose calls were all created first labels them all. A call that joins one which has left without a label gets batch 0, which overlaps with every unlabelled call. That can veto without need, so the gateway, where every parallel call is of this kind, numbers each call after its first.
+The first flow has no label while it runs alone, and neither has a call that overlaps with none. A fan-out whose calls were all created first labels them all. A call that joins one which has left without a label gets batch 0, which overlaps with every unlabelled call. That can veto without need, so the gateway, where every parallel call is of this kind, numbers each call after its first.
 
 We tried to leave the first call of a fan-out without a label, as it was. But a server then cannot tell it from a call before or after the fan-out, and must either veto ordinary work or miss a skew across two servers.
 
@@ -37,7 +37,7 @@ We tried to leave the first call of a fan-out without a label, as it was. But a 
 | --- | --- | --- |
 | new | new | The whole rule, through any daemons |
 | 0.3.0 | new | A handler or a numbered task that has called both before and after another's use of a key clashes with it. That covers what 0.3.0 caught. It also vetoes tasks that interleave sound calls on one key, which the old `transact` then runs one by one |
-| new | 0.3.0 | The server takes labels for tasks, and checks as before. It misses an owner that reads before a task of its own changes the key. So upgrade servers first |
+| new | 0.3.0 | The server takes labels for tasks, and checks as before. It would miss an owner that reads beside a task of its own, so [such an owner has a label too](bugs/old-store-misses-an-owner-beside-its-task.md) |
 
 We ran Python's tests of flows on daemons of 0.3.0. On two mixes of old and new daemons, old and new Python owners then ran seven programs against new stores and an old one. None lost an update, and those without a clash committed at their first try.
 

@@ -24,6 +24,10 @@ impl Sender {
         self.0.add_flow()
     }
 
+    fn label_first_flow(&mut self) {
+        self.0.label_first_flow();
+    }
+
     fn create(&mut self, flow: u32) {
         self.0.create(flow);
     }

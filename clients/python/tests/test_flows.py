@@ -117,7 +117,9 @@ async def test_flows_may_all_read_a_key_or_all_add_to_it(owner, request_):
     assert await once_async(owner, 2, "cell", "") == ("3" if request_ else "0")
 
 
-async def test_a_single_flow_that_calls_in_turn_sends_no_labels(cluster, owner, monkeypatch):
+@pytest.fixture
+def labels(monkeypatch):
+    """Those of each call that is sent."""
     ask, labels = Link.ask, []
 
     def watched(link, request):
@@ -126,9 +128,35 @@ async def test_a_single_flow_that_calls_in_turn_sends_no_labels(cluster, owner, 
         return ask(link, request)
 
     monkeypatch.setattr(Link, "ask", watched)
+    return labels
+
+
+async def test_a_single_flow_that_calls_in_turn_sends_no_labels(cluster, owner, labels):
     await owner.transact(count_up)
     await transact_blocking(cluster, count)
     assert labels == [[]] * 4
+
+
+@pytest.mark.parametrize("child", ["task", "job"])
+async def test_an_owner_beside_its_child_has_a_label_as_a_store_of_0_3_0_needs(
+    cluster, owner, labels, child
+):
+    async def beside_task(tx):
+        has_read = asyncio.Event()
+        task = asyncio.create_task(has_read.wait())
+        await count_up(tx, lambda: has_read.set() or task)
+
+    def beside_job(tx):
+        with ThreadPoolExecutor(1) as pool:
+            has_read = threading.Event()
+            job = pool.submit(has_read.wait, 60)
+            count(tx, lambda: has_read.set() or job.result())
+
+    await (
+        owner.transact(beside_task) if child == "task" else transact_blocking(cluster, beside_job)
+    )
+    [read], [write] = labels
+    assert read == write
 
 
 async def test_the_users_of_a_shared_handle_may_be_any_tasks_or_threads(owner):

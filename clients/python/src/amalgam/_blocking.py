@@ -18,6 +18,7 @@ from ._caller import AsyncCaller
 from ._exchange import Exchange
 from ._flows import runner
 from ._id import TxnId
+from ._lineage import trace_pools
 from ._link import Path
 from ._once import Once, OnceOptions
 from ._owner import AsyncHost, Opening, Retries
@@ -235,6 +236,7 @@ class Host:
         bridge = background()
         tx = bridge.wait(self._host._open(request))
         tx._flows.root = runner()
+        trace_pools()
         try:
             try:
                 yield Transaction(tx)

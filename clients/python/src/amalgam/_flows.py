@@ -13,6 +13,7 @@ from types import CodeType, FrameType
 from typing import Any
 
 from ._errors import Aborted, Vetoed
+from ._lineage import has_running_child
 from ._native import Sender
 
 #: What these packages call is a job of its own, although it may share its thread with others.
@@ -25,7 +26,7 @@ _CLASH = re.compile(r"flows (\d+) and (\d+) of (?:the owner|a handler at depth (
 class Flows:
     """The flows of one owner or handler."""
 
-    __slots__ = ("_depth", "_jobs", "_names", "_tasks", "root", "sender")
+    __slots__ = ("_depth", "_is_alone", "_jobs", "_names", "_tasks", "root", "sender")
 
     def __init__(self, handler: tuple[int, int] | None, is_successor: bool = False) -> None:
         """A handler gives the number of its call, and how many handlers have led to that."""
@@ -33,6 +34,7 @@ class Flows:
         #: What runs the owner or the handler itself. That is flow 0.
         self.root: object = None
         self._depth = handler[1] + 1 if handler else 0
+        self._is_alone = True
         self._tasks: weakref.WeakKeyDictionary[asyncio.Task[Any], int] | None = None
         #: The latest job of each thread or greenlet, and its flow.
         self._jobs: dict[object, tuple[CodeType | FrameType, int]] = {}
@@ -42,6 +44,9 @@ class Flows:
         """The number of the flow that is running. Any thread may ask."""
         work = runner()
         if work is self.root and work is not None:
+            if self._is_alone and has_running_child():
+                self._is_alone = False
+                self.sender.label_first_flow()
             return 0
         if isinstance(work, CodeType | FrameType):
             greenlet = getattr(sys.modules.get("greenlet"), "getcurrent", lambda: None)()

@@ -12,6 +12,7 @@ pub struct Sender {
     last_batch: u32,
     outstanding: u32,
     hides_threads: bool,
+    labels_first_flow: bool,
 }
 
 #[derive(Clone, Default)]
@@ -45,6 +46,12 @@ impl Sender {
     /// Its one flow stands for threads that it cannot see, so any call may get company.
     pub fn hide_threads(&mut self) {
         self.hides_threads = true;
+    }
+
+    /// Another flow may run beside the first, which gets a label from now on. A server of 0.3.0 guards
+    /// only the reads of calls that have one.
+    pub fn label_first_flow(&mut self) {
+        self.labels_first_flow = true;
     }
 
     /// Numbers a further flow. The first has 0.
@@ -81,7 +88,7 @@ impl Sender {
         let (depth, salt) = (self.depth, self.salt);
         let label = |is_batch, number| Label { is_batch, depth, salt, number }.encode();
         let tasks = [
-            (number != 0).then(|| label(false, number)),
+            (number != 0 || self.labels_first_flow).then(|| label(false, number)),
             flow.batch.map(|it| label(true, it)),
             (has_rivals && (has_queued || self.outstanding > 0)).then_some(UNNAMED_TASK),
         ];
