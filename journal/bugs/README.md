@@ -9,6 +9,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | --- | --- | --- |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
+|  | [Calls that are made in turn are vetoed as parallel if a third is outstanding meanwhile](calls-in-turn-beside-a-slow-one-are-vetoed.md) | open |
 |  | [A host that is cut off during its roll call stops without need if its guardians change members meanwhile](comparing-host-that-misses-a-move-stops.md) | open |
 |  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
@@ -266,6 +267,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Former members that start again as `init` made them revive their first epoch](first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [A guardian whose first round trip met a stall delayed takeovers by most of a second](first-round-trip-met-a-stall.md) | fixed |
 |  | [With five replicas the alerts came one failure too late](five-replicas-lose-their-majority-unalerted.md) | fixed |
+|  | [A flow may change a row that another has read, by an unlocked function or by giving it another key](flows-miss-two-kinds-of-postgres-write.md) | fixed |
 |  | [A Python client that follows a handler's redirect makes `transact` retry until its patience ends](followed-redirect-is-retried.md) | fixed |
 | L3 | [Another cluster's `cluster.changes` on one host erased every replica of a log](foreign-changes.md) | fixed |
 | L4 | [Another cluster's segments on one host overwrote the three sound replicas](foreign-segments.md) | fixed |
@@ -320,6 +322,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The gateway misses a hang-up that follows a blank line](hang-up-after-a-blank-line-is-missed.md) | fixed |
 |  | [After a Python checkpoint that lost its heir, `resolve` calls the next step committed](heir-keeps-a-committed-id.md) | fixed |
 |  | [After a rollback, a checkpoint's locks could go to a transaction that had already voted](heir-voted-before-it-had-the-locks.md) | fixed |
+|  | [Flows that update different rows are vetoed if a trigger inserts into one table of history](history-trigger-vetoes-flows.md) | fixed |
 | H21 | [A cycle stood for good if its holders had no branch, and no link, where they were awaited](holder-without-a-branch-has-no-detour.md) | fixed |
 |  | [Past the limit of a few keys, every owner without tries to spare waited for seconds](holds-fed-the-thrashing.md) | fixed |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](hole-held-the-cleaner-for-new-records.md) | fixed |
@@ -547,6 +550,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | G5 | [Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts](old-disks-that-lack-a-run.md) | fixed |
 |  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | fixed |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |
+|  | [A store of 0.3.0 lets a newer owner overwrite what its own task has just changed](old-store-misses-an-owner-beside-its-task.md) | fixed |
 | H16 | [On a busy host, a transaction could wait over 5 s to begin while newer ones passed it](old-waiters-begin-last.md) | fixed |
 |  | [During an upgrade, an owner of the earlier release misreads an idempotent request's result](older-owner-misreads-a-saved-result.md) | fixed |
 |  | [If a transaction aborted before a request's response, the PostgreSQL proxy refused that process's unmarked writes: for 10 s, or until it ended](one-abort-refuses-a-programs-other-writes.md) | fixed |

@@ -29,6 +29,8 @@ pub struct Touched {
     /// Updated or deleted.
     pub changed: Reach,
     pub inserted: Reach,
+    /// The table in which it may have given rows other keys than those that it names them by.
+    pub rekeyed: Reach,
     /// How many rows it has updated or deleted, by table, if they were counted.
     pub changes: HashMap<u32, i64>,
     /// All that it has changed or inserted, which is never narrowed.
@@ -154,6 +156,11 @@ impl Calls {
     /// Whether any other is under way.
     pub fn overlap(&self) -> bool {
         self.by_number.values().filter(|it| !it.caller.is_over()).count() > 1
+    }
+
+    /// Whether it matters which tables a statement of this flow writes.
+    pub fn needs_tables_of(&mut self, call: &Caller) -> bool {
+        self.may_conflict() || self.races.has_rival(call)
     }
 
     /// Whether a write may matter to another call, or undo what one has written that has ended since.

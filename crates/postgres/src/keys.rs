@@ -137,6 +137,13 @@ impl<'a> Naming<'a> {
     pub fn narrow(self, touched: &mut Touched) {
         if let Some(keys) = self.named() {
             touched.narrow(self.table.root_id, &keys);
+            let changes_key = |(name, term): &(String, Term)| {
+                self.table.place_of(name).is_some_and(|it| keys.columns.contains(&it))
+                    && !matches!(&term.source, Source::Excluded(it) if it == name)
+            };
+            if !touched.changed.is_empty() && self.shape.assigned.iter().any(changes_key) {
+                touched.rekeyed.add(self.table.root_id, None);
+            }
         }
     }
 

@@ -21,16 +21,25 @@ pub struct Races {
 }
 
 impl Races {
+    /// Whether another flow than this one has used any rows.
+    pub fn has_rival(&mut self, call: &Caller) -> bool {
+        let write = self.rule.begin(&call.user(), Mode::Exclusive);
+        !self.rule.has_seen_one_flow()
+            && self.uses.iter().any(|it| self.rule.clash(&write, &it.0).is_some())
+    }
+
     pub fn note(&mut self, call: &Caller, query: Query<'_>, done: &Done) -> Result<(), Trouble> {
         let (user, touched) = (call.user(), &done.touched);
         let is_increment = touched.changed.size() == Some(done.count) && only_adds(query);
-        let is_plain_insert = query.begins_with(&["insert"]) && !query.mentions("conflict");
         let mode = |adds| if adds { Mode::Add } else { Mode::Exclusive };
         // Such a statement reads its own rows only to change them.
         let read = (!is_increment || !touched.changed.names_all_of(&touched.read))
             .then_some((&touched.read, Mode::Shared));
-        let written =
-            [(&touched.changed, mode(is_increment)), (&touched.inserted, mode(is_plain_insert))];
+        let written = [
+            (&touched.changed, mode(is_increment)),
+            (&touched.inserted, mode(!query.mentions("conflict"))),
+            (&touched.rekeyed, Mode::Exclusive),
+        ];
         for (rows, mode) in written.into_iter().chain(read).filter(|it| !it.0.is_empty()) {
             let new = self.rule.begin(&user, mode);
             let earlier = if self.rule.has_seen_one_flow() { &[][..] } else { &self.uses };

@@ -144,7 +144,7 @@ impl Locking<'_> {
         let is_plain = parsed.shape.is_some() && keyed.as_ref().is_some_and(Keyed::is_plain);
         let run = async {
             // Its code may write what its text does not show.
-            if !is_plain && lock(&self.part.calls).may_conflict() {
+            if !is_plain && lock(&self.part.calls).needs_tables_of(self.txn) {
                 let before = Scans::look_at_any_level(self.connection).await?;
                 let done = query.run(self.connection).await?;
                 let touched =

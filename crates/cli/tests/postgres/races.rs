@@ -127,3 +127,42 @@ async fn two_flows_of_one_handler_lose_no_update_of_a_row() {
     let error = sql(&*fleet.begin().await, 1, &lines).await.unwrap_err();
     assert!(error.to_string().contains("flows 0 and 1 of a handler at depth 1"), "{error}");
 }
+
+#[tokio::test]
+async fn two_flows_lose_no_update_that_an_unlocked_function_makes() {
+    let fleet = Fleet::start(2).await;
+    let set = "UPDATE cells SET n = $1 WHERE id = 0 RETURNING n";
+    fleet.alter(&format!("CREATE FUNCTION put(int) RETURNS bigint LANGUAGE sql AS '{set}'")).await;
+    let txn = fleet.begin().await;
+    let flows = [txn.clone(), txn.clone()];
+    for flow in &flows {
+        assert_eq!(sql(flow, 1, &format!("unlocked {}", get(0))).await.unwrap(), "0");
+    }
+    let error = sql(&flows[0], 1, "unlocked SELECT put(1)").await.unwrap_err();
+    assert!(error.to_string().contains("both use the rows of `SELECT put(1)`"), "{error}");
+}
+
+#[tokio::test]
+async fn a_flow_gives_no_row_a_key_that_another_has_looked_for() {
+    let fleet = Fleet::start(2).await;
+    let txn = fleet.begin().await;
+    assert_eq!(sql(&txn, 1, &get(77)).await.unwrap(), "");
+    let error = sql(&txn.clone(), 1, "UPDATE cells SET id = 77 WHERE id = 0").await.unwrap_err();
+    assert!(error.to_string().contains("flows 0 and 1 of the owner"), "{error}");
+}
+
+#[tokio::test]
+async fn flows_may_change_rows_of_their_own_whose_trigger_keeps_a_history() {
+    let fleet = Fleet::start(2).await;
+    let history = "CREATE TABLE history (n bigint);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+            AS $$BEGIN INSERT INTO history VALUES (NEW.n); RETURN NEW; END$$;
+        CREATE TRIGGER note AFTER UPDATE ON cells FOR EACH ROW EXECUTE FUNCTION note()";
+    fleet.alter(history).await;
+    let txn = fleet.begin().await;
+    for cell in 0..2 {
+        sql(&txn.clone(), 1, &format!("UPDATE cells SET n = 5 WHERE id = {cell}")).await.unwrap();
+    }
+    txn.commit().await.unwrap();
+    assert_eq!(fleet.commit("SELECT sum(n)::text FROM history").await.unwrap(), "10");
+}
