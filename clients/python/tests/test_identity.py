@@ -92,6 +92,33 @@ async def test_an_id_that_is_read_before_any_call_is_the_one_that_commits(cluste
             assert await host.resolve(early)
 
 
+@pytest.mark.anyio
+async def test_an_id_can_be_read_at_once_beside_a_large_call_that_has_yet_to_leave():
+    ids = asyncio.Queue()
+
+    async def send_much(host):
+        async with host.transaction() as tx:
+            await tx.call(1, "stock", bytes(1_000_000))
+
+    async def read_id(host):
+        async with host.transaction() as tx:
+            ids.put_nowait(tx.id)
+
+    async def client(path):
+        async with AsyncHost(path) as host, asyncio.TaskGroup() as tasks:
+            tasks.create_task(send_much(host))
+            tasks.create_task(read_id(host))
+
+    async with daemon_for(client) as daemon:
+        first, second = [(await daemon.hears("begin")).tag for _ in range(2)]
+        daemon.tell(begun=local.Begun(tag=first, txn=id_to_wire(TxnId(0, 1, 2)), age=1))
+        daemon.tell(begun=local.Begun(tag=second, txn=id_to_wire(ID), age=2))
+        await daemon.hears("call")
+        tag, result = (await daemon.hears("confirm")).tag, txn_pb2.CallResult(reply=b"")
+        daemon.tell(returned=local.Returned(tag=tag, result=result))
+        assert await ids.get() == ID
+
+
 def test_a_reader_that_has_committed_has_had_no_effect(host):
     with host.transaction() as tx:
         tx.call(1, "inventory", "count tea")

@@ -183,11 +183,15 @@ class Link(asyncio.Protocol):
             self._questions.pop(request.tag).set_result(refusal)
         return asked
 
+    def is_backed_up(self) -> bool:
+        """Whether earlier requests wait for room in the socket. Only the event loop sends those."""
+        return self._transport.get_write_buffer_size() > 0
+
     def block_for(self, asked: asyncio.Future[Any], deadline: float) -> None:
         """Waits for an answer without the event loop, unless the question cannot be sent now."""
         self._flush()
         readable = select.poll()
-        if not asked.done() and not self._transport.get_write_buffer_size():
+        if not asked.done() and not self.is_backed_up():
             readable.register(self._socket, select.POLLIN)
             until = time.monotonic() + deadline - self.loop.time()
             while not asked.done() and readable.poll(max(until - time.monotonic(), 0) * 1000):

@@ -294,7 +294,7 @@ class AsyncHost:
     async def _block(self, request: Opening) -> AsyncIterator[AsyncTransaction]:
         tx = await self._open(request)
         try:
-            if tx._link.needs_ids_early:
+            if tx._link.needs_ids_early or tx._link.is_backed_up():
                 await tx._prove_id()
             try:
                 yield tx
