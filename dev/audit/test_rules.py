@@ -442,6 +442,23 @@ class Rules(unittest.TestCase):
             excuse(story)
             self.assertNotIn("no_false_alarm", story.broken_rules())
 
+    def test_a_veto_of_parallel_calls_is_true_only_if_their_handlers_meet_at_its_key(self):
+        def through(step):
+            return read(P) | {"then": [step]}
+
+        for steps, is_false in (
+            ([at_once([through(add(R, 1)), read(R)])], False),
+            ([at_once([through(read(R)), read(R)])], True),
+            ([at_once([add(R, 1), read(R)])], True),
+            ([at_once([through(add(Q, 1)), read(Q)])], True),
+            ([through(add(R, 1)), read(R)], True),
+        ):
+            story = Story()
+            story.aborts(9, "vetoed")
+            story.history[9]["detail"] = 'two parallel calls by flow 0 of the owner both lead to "r"'
+            story.trace[9]["steps"] = steps
+            self.assertEqual("no_false_alarm" in story.broken_rules(), is_false, steps)
+
     def test_a_decision_may_wait_for_a_majority(self):
         story = Story()
         story.history[10].update(end_us=12 * SECOND)

@@ -1,6 +1,7 @@
 """Decisions come in 5 s, locks are not stranded, and work that nothing hinders is not aborted."""
 
 from collections.abc import Iterator
+from itertools import combinations
 from math import inf
 
 from record import SECOND, Record, cell, committed, ends, every_step, gaps, name, parts, sidelined, told
@@ -123,14 +124,28 @@ def blames_a_host(record, attempt):
     return attempt.get("reason") in ("failure", "vetoed") or attempt["outcome"] == "unknown"
 
 
+def contested_keys(steps: list[dict]) -> Iterator[str]:
+    """The keys that parallel steps both use, if one changes it and one gets there through a handler."""
+    for step in steps:
+        if step["op"] == "all":
+            nested = [id(it) for outer in every_step(step["steps"]) for it in every_step(outer.get("then", []))]
+            branches = [[it for it in every_step([branch]) if "key" in it] for branch in step["steps"]]
+            for one, other in ((a, b) for left, right in combinations(branches, 2) for a in left for b in right):
+                if cell(one) == cell(other) and "add" in (one["op"], other["op"]) and (id(one) in nested or id(other) in nested):
+                    yield one["key"]
+
+
 def provoked_it(record, attempt):
     """A mishap on the way, or a handler's misstep, may abort the transaction that it befalls, and no other.
 
     PostgreSQL vetoes a checkpoint, since it cannot keep its locks. `amalgam abort` vetoes the transaction that it names.
+    A store vetoes the handlers of parallel calls that meet at one of its keys.
     """
     if attempt.get("reason") == "vetoed" and "operator_aborts" in attempt:
         return True
     steps = list(every_step(record.plans.get(attempt["id"], {}).get("steps", [])))
+    if attempt.get("reason") == "vetoed" and any(f'both lead to "{key}"' in attempt.get("detail", "") for key in contested_keys(steps)):
+        return True
     if attempt.get("reason") == "vetoed" and {"op": "checkpoint"} in steps:
         return any(record.header["services"][op["service"]].get("sql") for op in attempt["ops"])
     return any(step.get("http") or "misstep" in step for step in steps)
