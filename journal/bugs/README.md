@@ -27,6 +27,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java cycle lasts until a deadline if it passes through a resource that is registered unchecked](java-waits-outside-the-pools-are-not-seen.md) | open |
 |  | [A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when MariaDB does not say who holds its lock or after a plain `suspend`](java-waits-that-mariadb-hides.md) | open |
 | H9 | [A deadlock of tens of thousands of waits can be broken late, above all on hosts with only part of a core](knots-on-starved-hosts.md) | open |
+|  | [A call that starts beside a running one is vetoed for a key that an earlier, finished call has used](late-joining-call-clashes-with-an-earlier-one.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
 | S5 | [Hostile servers of several users can delay the breaking of a deadlock among their own callers, if an honest server has very many waits in it, or the hosts are overloaded](liars-of-many-users-can-shield-a-cycle.md) | open |
@@ -231,6 +232,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A `retire` that only counted made backups forget a database](dry-retire-hides-a-missing-restore-point.md) | fixed |
 |  | [In a PostgreSQL database with some hundreds of triggers, each statement that is unlocked or not keyed takes over a second, so ordinary transactions time out.](each-scan-takes-a-second-in-a-large-schema.md) | fixed |
 |  | [A cut of the previous release cannot be restored if one config has a limit of 0, although `backup verify` calls it intact](earlier-cut-with-a-zero-limit-cannot-be-restored.md) | fixed |
+|  | [An asyncio owner that read its id as it began failed beside another's large call](early-id-fails-beside-a-large-call.md) | fixed |
 |  | [`restore --machines a,b,c,d` refuses a cluster whose last hosts are at the edge, although they would fit](edge-hosts-break-the-manuals-restore.md) | fixed |
 |  | [A replica filled a gap from spares that nobody had said they lacked](empty-answer-about-another-gap.md) | fixed |
 |  | [A last resort from empty replicas used terms again, so that `outcome` was wrong both ways](empty-last-resort-reuses-terms.md) | fixed |

@@ -138,6 +138,18 @@ fn a_call_that_joins_one_without_a_label_is_of_its_batch() {
     assert_eq!(world.touch(&after, 0, Exclusive), Ok(()));
 }
 
+// Known issue: journal/bugs/late-joining-call-clashes-with-an-earlier-one.md
+#[test]
+#[should_panic(expected = "they ran in turn")]
+fn a_call_that_joins_another_follows_one_that_had_returned_before_both() {
+    let (mut world, mut owner) = (World::default(), Party::owner());
+    let before = world.descend(&mut owner, 2);
+    world.touch(&before, 0, Exclusive).unwrap();
+    let (_, mut joiner) = (world.send(&mut owner, 0), world.send(&mut owner, 0));
+    let reader = world.call(&mut joiner, 0);
+    assert_eq!(world.touch(&reader, 0, Shared), Ok(()), "they ran in turn");
+}
+
 #[test]
 fn a_scan_clashes_with_another_flows_change_in_its_range_in_either_order() {
     for (prefix, scans_first) in [("t", true), ("t", false), ("r", true), ("r", false)] {
