@@ -76,6 +76,8 @@ public abstract class Fixture {
             manager.commit();
             return "committed";
           } catch (Exception error) {
+            // The log of a failed test should say why.
+            System.err.println("the transaction has ended with " + error);
             return reason(error).name();
           } finally {
             if (manager.getTransaction() != null) {
