@@ -53,6 +53,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | open |
 |  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
+|  | [`rescue` does not warn that a service's copy is superseded, if `fleet refound` had lost the newest before](rescue-overlooks-a-last-resort.md) | open |
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
 |  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
@@ -877,6 +878,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A store that is full of idempotent results stays full for ever if it restarts more often than its keys last](restarts-keep-expired-keys-for-ever.md) | fixed |
 |  | [A cleaner that had come to rest could spin](resting-cleaner-spins.md) | fixed |
 |  | [The manual's restore drill does not start if the cluster has its own service named `billing`](restore-drill-fails-on-a-service-named-billing.md) | fixed |
+|  | [A restore from a cut after `fleet refound` opened a service with a superseded copy](restore-forgets-a-last-resort.md) | fixed |
 |  | [After a restore in place, aborted and erased transactions were called committed](restore-in-place-repeats-transaction-ids.md) | fixed |
 |  | [`restore --service` gave a named service in place of a plain server of that name](restore-picks-the-wrong-namesake.md) | fixed |
 |  | [A crash of PostgreSQL could lose the restore point of a finished backup](restore-point-lost-in-a-crash.md) | fixed |

@@ -413,6 +413,31 @@ fn a_superseded_copy_stays_closed_after_the_last_resort() {
 }
 
 #[test]
+fn a_superseded_copy_stays_closed_in_a_restore_from_after_the_last_resort() {
+    let cluster = Fixture::plain(8);
+    let _stopped = leave_a_copy_on_host_1(&cluster);
+    lose_second_copyset(&cluster);
+    let taken = run(cluster.directory(), "backup --dir . --to vault");
+    let restored = crate::backup::restore(cluster.directory(), 1);
+    eventually_fails(&restored, "service list --dir .", "--accept-data-loss");
+    assert_says(taken["notes"].to_string(), "service move money");
+    run(restored.directory(), "service move money --to 7 --accept-data-loss --dir .");
+    assert_eq!(restored.balance(7), 1);
+}
+
+// Known issue: journal/bugs/rescue-overlooks-a-last-resort.md
+#[test]
+#[should_panic(expected = "it has not warned of the copy")]
+fn a_rescue_after_the_last_resort_names_the_service_whose_copy_may_be_superseded() {
+    let cluster = Fixture::plain(8);
+    let _stopped = leave_a_copy_on_host_1(&cluster);
+    lose_second_copyset(&cluster);
+    eventually_fails(&cluster, "service list --dir .", "--accept-data-loss");
+    let said = rescue_without_waiting(&cluster, &cluster.hosts(), "").1;
+    assert!(said.contains("OUTDATED"), "it has not warned of the copy");
+}
+
+#[test]
 fn a_service_that_has_run_through_a_last_resort_fails_over_once_the_operator_has_consented() {
     let cluster = Fixture::plain(8);
     let directory = cluster.directory();

@@ -26,10 +26,10 @@ pub struct Manifest {
     /// The decrees that name services.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub services: Vec<NameService>,
-    /// In words, for each host whose own config it lacks: why, and what it has instead.
+    /// In words: each host's config that it lacks, and each service whose newest copy it may lack.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
-    /// One of those hosts was running, so its config should have been there.
+    /// It lacks the config of a host that was running.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_a_config: bool,
 }

@@ -135,7 +135,8 @@ impl Backup {
         _ = on_each(&mut sources, |it| it.ask(Release {}));
         let (logs, ledgers, replies) = copied?;
         let restore_points = self.restore_points(&ledgers, &logs, &replies)?;
-        let manifest = Manifest { logs, restore_points, ..manifest };
+        let mut manifest = Manifest { logs, restore_points, ..manifest };
+        self.keep_doubts(&mut manifest, &ledgers);
         let is_present = |host| sources.iter().any(|it| it.host == host && it.has_own_log());
         Ok(Taken {
             name: self.writer.finish(&manifest, time)?,
@@ -143,6 +144,22 @@ impl Backup {
             copied_bytes: sources.iter().map(|it| it.copied_bytes).sum(),
             absent_hosts: self.fleet.cluster.present().filter(|&it| !is_present(it)).collect(),
         })
+    }
+
+    /// A restored cluster knows of no last resort. So a service that waits for the operator's consent after one is
+    /// marked as outdated, and goes on waiting there.
+    fn keep_doubts(&self, manifest: &mut Manifest, ledgers: &Ledgers) {
+        for name in self.fleet.services_in_doubt() {
+            for naming in manifest.services.iter_mut().filter(|it| it.name == name) {
+                let home = ledgers.0.get(&ledgers.home(naming.first, &naming.server));
+                let newest = home.and_then(|it| it.copy(&naming.server)).map_or(0, |it| it.number);
+                (naming.given_up_after, naming.outdated) = (None, Some(newest));
+            }
+            manifest.notes.push(format!(
+                "the newest copy of the service {name} may have been in a log that was founded anew, so \
+                 after a restore it waits for `amalgam service move {name} --to HOST --accept-data-loss`"
+            ));
+        }
     }
 
     /// One for each service with a database, whether it has marked the cut or not.
