@@ -16,7 +16,7 @@ The losing ones were judged on paper.
 | A plain row as the word | The next dump holds it, and brings it back |
 | **A row that names the transaction that wrote it, and the table's id** | Chosen. A dump's copy has another `xmin`, so it is void. `VACUUM FULL`, `CLUSTER` and freezing keep `xmin`. Nothing new is logged |
 
-The service writes that row itself when it makes the table. For a table that has none, as release 0.3.0 left it, it does so at its start, but only if the table still has the file that its log names. The row's name begins with `gone:`, which 0.3.0 passes over, so a service can go back to that release.
+The service writes that row itself when it makes the table. For a table that has none, as release 0.3.0 left it, it does so at its start, but only if the table still has the file that its log names. An heir has no such log, so [it asks for the word](bugs/postgres-heir-serves-a-partly-loaded-dump.md). The row's name begins with `gone:`, which 0.3.0 passes over, so a service can go back to that release.
 
 `--restored-without` is no such word. It is given when the table of commits is whole, and the others may not be.
 

@@ -115,8 +115,8 @@ impl fmt::Display for Trouble {
             Self::Away(why) => f.write_str(why),
             Self::Loading => write!(
                 f,
-                "public.amalgam_commits has been loaded from a dump, which may not be whole yet. Once the load \
-                 has ended without an error, run this in PostgreSQL itself: {}",
+                "public.amalgam_commits may have been loaded from a dump that is not whole yet. Once any load \
+                 has ended without an error, run this in PostgreSQL itself, outside a transaction block: {}",
                 loads::LOAD_IS_OVER
             ),
             Self::Unfit(why) | Self::Taken(why) | Self::Refused(_, why) => f.write_str(why),

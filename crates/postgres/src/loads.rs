@@ -6,7 +6,10 @@
 
 use tokio_postgres::Row;
 
-use crate::connection::{Connection, Trouble, promptly};
+use crate::{
+    connection::{Connection, Trouble, promptly},
+    succession::HEIR,
+};
 
 /// Release 0.3.0 passes over a row that begins with `gone:`.
 pub const LOAD_IS_OVER: &str = "INSERT INTO public.amalgam_commits \
@@ -25,6 +28,12 @@ pub async fn check(connection: &Connection, may_predate_words: bool) -> Result<(
         return connection.script(LOAD_IS_OVER).await;
     }
     Err(refuse(connection))
+}
+
+/// Whether the database has been taken over. Its heir cannot tell the former service's table from a dump of that.
+pub async fn is_inherited(connection: &Connection) -> Result<bool, Trouble> {
+    let heirs = "SELECT FROM public.amalgam_commits WHERE starts_with(gid, $1)";
+    Ok(!promptly(connection.query(heirs, &[&HEIR])).await?.is_empty())
 }
 
 /// Also stops all connections that are open.

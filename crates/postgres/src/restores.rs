@@ -132,8 +132,11 @@ impl Restores {
         let (former, file) =
             (lock(&self.known).file.clone(), (connection.file, connection.origin.clone()));
         // The operator, or release 0.3.0, may have made the table.
-        let may_predate_words =
-            !self.has_accepted.load(Relaxed) && former.as_ref().is_none_or(|it| it.0 == file.0);
+        let may_predate_words = !self.has_accepted.load(Relaxed)
+            && match &former {
+                Some((logged, _)) => *logged == file.0,
+                None => !loads::is_inherited(connection).await?,
+            };
         loads::check(connection, may_predate_words).await?;
         self.has_accepted.store(true, Relaxed);
         if former.as_ref() != Some(&file) {

@@ -252,3 +252,20 @@ async fn a_database_of_the_last_release_needs_no_word_unless_it_has_been_loaded(
     fleet.start_service(1);
     fleet.try_read(1, 0).await.expect_err("it served a load that may not be over");
 }
+
+#[tokio::test]
+async fn an_heir_needs_the_word_for_a_dump_of_the_last_release() {
+    let mut fleet = Fleet::start(2).await;
+    bump_both(&fleet).await;
+    dump(&fleet).await;
+    fleet.stop_service(1).await;
+    fleet.alter("DELETE FROM dump_amalgam_commits WHERE gid LIKE 'gone:loader %'").await;
+    fleet.alter(&(TABLES.map(restore).concat() + "DELETE FROM cells WHERE id = 0")).await;
+    let _heir = fleet.serve_at(3, fleet.take_over(3).await);
+    let heirs = "SELECT gid FROM amalgam_commits WHERE gid LIKE 'heir:%'";
+    eventually(async || !fleet.peek(1, heirs).await.is_empty()).await;
+    fleet.try_read(3, 1).await.expect_err("it served a load that may not be over");
+    fleet.alter("INSERT INTO cells SELECT * FROM dump_cells WHERE id = 0").await;
+    fleet.alter(LOAD_IS_OVER).await;
+    assert_eq!(fleet.read(3, 0).await, 1);
+}
