@@ -633,6 +633,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [SQL that computes the name of `dblink` or `max_parallel_workers` reads without a lock](postgres-computed-dblink-reads-unlocked.md) | fixed |
 |  | [A reader's `NOTIFY` behind a computed name was sent at its vote](postgres-computed-notify-escapes.md) | fixed |
 |  | [Half a call committed when PostgreSQL's counts missed its write](postgres-counts-miss-a-write.md) | fixed |
+|  | [A `SET` through the PostgreSQL proxy vetoed its transaction if PostgreSQL had just crashed](postgres-crash-during-a-set-vetoes.md) | fixed |
 |  | [asyncpg's `cursor.forward()` failed through the PostgreSQL proxy](postgres-cursor-cannot-go-forward.md) | fixed |
 |  | [A statement that had closed a cursor was run again, and one that had only waited beside a cursor was vetoed](postgres-cursor-looked-for-too-late.md) | fixed |
 |  | [A cursor that was older than its table's lock gave an old answer](postgres-cursor-older-than-its-lock.md) | fixed |
@@ -671,6 +672,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [What a function set for the session ended with its transaction](postgres-functions-setting-does-not-last.md) | fixed |
 |  | [Overlapping calls of one transaction lost an update of a PostgreSQL row whose key was generated](postgres-generated-key-hides-a-lost-update.md) | fixed |
 |  | [A service that started during a `pg_restore` served empty tables](postgres-half-loaded-dump-is-served.md) | fixed |
+|  | [A service that took over a PostgreSQL database served a partly loaded dump of release 0.3.0](postgres-heir-serves-a-partly-loaded-dump.md) | fixed |
 |  | [Through the PostgreSQL proxy, a cursor `WITH HOLD` ended with its transaction, so Django's `iterator()` failed](postgres-held-cursor-is-lost.md) | fixed |
 |  | [A notification in a function, view or rule was sent before its transaction was decided](postgres-hidden-notify.md) | fixed |
 | H10 | [A cycle through a holder that kept running statements was not broken in time](postgres-holder-at-work.md) | fixed |

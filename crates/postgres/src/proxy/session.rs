@@ -201,7 +201,7 @@ impl Session {
                 let (failure, mut ended) = (self.failure.take(), Ok(()));
                 match (self.work.take(), &failure) {
                     (Some(work), Some(Failure::Statement(it))) => {
-                        _ = work.abort(Error::veto(it)).await
+                        _ = work.abort(abort_for(it)).await
                     }
                     (Some(work), _) => ended = work.roll_back().await,
                     (None, _) => {}
@@ -322,7 +322,7 @@ impl Session {
             Failure::Statement(_)
         ) && let Some(work) = self.work.take()
         {
-            work.abort(Error::veto(report)).await;
+            work.abort(abort_for(report)).await;
         }
         match self.status {
             TransactionStatus::Idle => self.end(false),
@@ -526,6 +526,12 @@ impl Session {
         self.failure = Some(Failure::Transaction(report.clone()));
         report
     }
+}
+
+/// For an error that a client has got. One that says that PostgreSQL is away is worth another try.
+fn abort_for(report: &Report) -> Error {
+    let reason = if report.code().starts_with("57P") { Reason::Failure } else { Reason::Vetoed };
+    Abort::new(reason, report.to_string()).into()
 }
 
 fn value_of<'a>(argument: &'a Argument, binding: &'a Binding) -> Result<&'a [u8], Report> {

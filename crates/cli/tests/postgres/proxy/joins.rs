@@ -335,3 +335,21 @@ async fn calls_that_overlap_lose_no_update_of_a_row_whose_key_was_generated() {
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
 }
+
+#[tokio::test]
+async fn a_setting_that_fails_since_postgres_is_away_aborts_as_a_failure() {
+    let (fleet, proxy) = &Proxy::start().await;
+    let client = &proxy.joining().await;
+    let request = |token| async move {
+        ask(client, &format!("SELECT amalgam_join('{token}')")).await;
+        fleet.databases.kill(0);
+        let answer = ask(client, "SET LOCAL work_mem = '5MB'").await;
+        assert!(answer.starts_with("error 57P"), "{answer}");
+    };
+    let mut txn = fleet.hosts[1].begin().await.unwrap();
+    let error = match txn.carry(request, |_, _| true).await {
+        Ok(()) => txn.commit().await.unwrap_err(),
+        Err(error) => error,
+    };
+    assert_eq!(error.reason(), Some(amalgam::Reason::Failure), "{error}");
+}
