@@ -19,7 +19,7 @@ pub(super) fn go_ahead(fleet: &Fleet, without: &[HostId]) -> Result<Effect> {
             ),
             false => "The upgrade is unfinished, and no host can go back. Run `amalgam fleet upgrade --finalize`.".into(),
         }));
-    } else if awaited.is_empty() && !fleet.can_roll() {
+    } else if awaited.is_empty() && without.is_empty() && !fleet.can_roll() {
         return Ok(not_done(
             "The last upgrade was never finalized, so hosts cannot go to this release one by one. Run \
              `amalgam fleet upgrade --finalize` of release 0.3.0 first."
