@@ -239,6 +239,10 @@ fn heckle_as_peers(rng: &mut SmallRng) -> (u64, Cluster) {
             tried += 1;
             let txn = heckler.txns.any(rng);
             let mut parts = heckler.parts(rng, txn);
+            // Few ballots have redo, and only those restore anything.
+            if let Some(ballot) = heckler.ballots.0.iter().rev().find(|it| !it.redo.is_empty()) {
+                parts[0].redo = ballot.redo.clone();
+            }
             // The log lacks this one.
             parts[0].position =
                 Stamp { term: page.fence.term.saturating_sub(1), sequence: 1 << 40 };
