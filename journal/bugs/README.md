@@ -251,6 +251,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A FastAPI exception handler that redirects to an error page commits half of an endpoint's work](exception-handler-redirects-half-the-work.md) | fixed |
 |  | [An exception leaves Python's `with` block although what led to it was stale](exception-leaves-a-with-block-unconfirmed.md) | fixed |
 |  | [`restore --service` refused the service of a host that had died before an upgrade from a log format before 8](excused-hosts-service-cannot-be-restored.md) | fixed |
+|  | [`fleet upgrade --without` sent the operator back to 0.3.0 although the upgrade had gone ahead](excused-upgrade-is-called-unfinished.md) | fixed |
 |  | [Expired idempotency keys keep a store full](expired-keys-keep-a-store-full.md) | fixed |
 |  | [After an error from `accept`, waiting connections were not served until another came](failed-accept-left-connections-waiting.md) | fixed |
 |  | [A stream of server-sent events that fails halfway is retried](failed-event-stream-is-retried.md) | fixed |

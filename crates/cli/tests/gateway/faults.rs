@@ -70,15 +70,16 @@ async fn hanging_up_during_a_call_aborts_the_transaction() {
 async fn call_aborts_if_its_handler_vanishes_or_nobody_takes_it() {
     let (fleet, gateway) = start(&["--store", "berths", "--idle-ms", "1500"]).await;
     let host = fleet.hosts[1].with_timeout(Duration::from_hours(1));
-    let call =
-        async || host.begin().await.unwrap().call(0, "berths", "old").await.unwrap_err().reason();
+    let call = async || {
+        let error = host.begin().await.unwrap().call(0, "berths", "old").await.unwrap_err();
+        assert_eq!(error.reason(), Some(Reason::Timeout), "{error}");
+    };
     let vanish = async {
         let call = gateway.next_call("berths").await;
         call.ok("put", json!({"key": "k", "value": "lost"})).await;
         call
     };
-    let (first, second, third, late) = tokio::join!(call(), call(), call(), vanish);
-    assert_eq!([first, second, third], [Some(Reason::Timeout); 3]);
+    let (.., late) = tokio::join!(call(), call(), call(), vanish);
     assert_eq!(late.fails("reply", json!({"reply": ""})).await, "409 aborted timeout");
     assert_eq!(swap(&fleet, &gateway, "berths", "new").await, json!(null));
 }
