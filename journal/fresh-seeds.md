@@ -43,3 +43,15 @@ The test allows 3,000. It also failed, with 3,026, while guardians were asked a 
 
 ## What follows
 One seed in 13,000 still failed, each for a new cause. So a change of the protocol, which reshuffles the fixed seeds, can still meet an old bug.
+
+## A load test that the reshuffles reached
+At `83472aee`, seed 3 of `hot_keys_at_their_limit_recover_from_a_pause_even_if_no_owner_can_yield` failed: 2.5 s after the pause, transactions still took up to 736 ms, where 500 are allowed.
+More places for each second of waiting (`PLACES_PER_SECOND`, which was 3) looked like a cure at first. It is none. Nine slightly different values were played in each of three ranges, on that trace:
+
+| places for each second | runs over 500 ms | the worst, ms |
+| --- | --- | --- |
+| 3.13 to 3.93 | 0 of 9 | 230 |
+| 6.13 to 6.93 | 1 of 9 | 1,445 |
+| 11.13 to 11.93 | 1 of 9 | 3,904 |
+
+So about one run in ten recovers late there, and small shifts decide which. A value that happens to pass would hide that, and fix nothing.
