@@ -53,7 +53,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | open |
 |  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
-|  | [`rescue` does not warn that a service's copy is superseded, if `fleet refound` had lost the newest before](rescue-overlooks-a-last-resort.md) | open |
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
 |  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
@@ -865,6 +864,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`rescue` says that a log "has every commit", although its store loses acknowledged commits](rescue-calls-a-log-with-a-gap-whole.md) | fixed |
 |  | [A rescue forgot that its cluster had been restored from a backup](rescue-forgets-a-restore.md) | fixed |
 |  | [A rescue failed if the last force had reached only the mirror](rescue-ignored-the-mirror.md) | fixed |
+|  | [`rescue` did not warn that a service's copy is superseded, if `fleet refound` had lost the newest before](rescue-overlooks-a-last-resort.md) | fixed |
 |  | [`rescue` read a leftover `log/`, and not the log that the config names](rescue-reads-the-wrong-log.md) | fixed |
 |  | [After a rescue, a service that is said to begin empty answers from an outdated copy](rescue-revives-an-outdated-copy.md) | fixed |
 |  | [`rescue` served copies of different times as one state](rescue-shows-a-mix.md) | fixed |

@@ -10,7 +10,7 @@ Found by an independent check, on real processes.
 The cluster that was restored from it opened the service with its older copy, and neither command said so.
 
 ## The cause
-The doubt follows from the rosters of the last resort, and a new cluster has none of those. [`rescue` overlooks them too](rescue-overlooks-a-last-resort.md).
+The doubt follows from the rosters of the last resort, and a new cluster has none of those. [`rescue` overlooked them too](rescue-overlooks-a-last-resort.md).
 
 ## The fix
 A cut marks each such service's newest copy as outdated, as a rescue does with one that it knows to be superseded, and says so in a note.

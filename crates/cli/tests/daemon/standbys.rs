@@ -425,9 +425,7 @@ fn a_superseded_copy_stays_closed_in_a_restore_from_after_the_last_resort() {
     assert_eq!(restored.balance(7), 1);
 }
 
-// Known issue: journal/bugs/rescue-overlooks-a-last-resort.md
 #[test]
-#[should_panic(expected = "it has not warned of the copy")]
 fn a_rescue_after_the_last_resort_names_the_service_whose_copy_may_be_superseded() {
     let cluster = Fixture::plain(8);
     let _stopped = leave_a_copy_on_host_1(&cluster);

@@ -40,6 +40,8 @@ pub struct Disks {
     rescue: Rescue<Overlay>,
     /// How many ids the old cluster had given out.
     hosts: HostId,
+    /// The services whose newest copy a last resort may have lost, without the operator's consent since.
+    in_doubt: Vec<Service>,
     narrate: fn(&str),
 }
 
@@ -51,9 +53,11 @@ impl Disks {
     }
 
     /// Any host on a copy's list may have made a later one.
-    fn may_be_outdated(&self, copy: &ServiceCopy) -> bool {
+    fn may_be_outdated(&self, server: &str, copy: &ServiceCopy) -> bool {
         let is_whole = |&host: &HostId| self.rescue.plan(host).is_some_and(|it| it.is_whole);
-        !copy.is_whole || !copy.candidates.iter().all(is_whole)
+        let is_in_doubt =
+            self.in_doubt.iter().any(|it| it.server == server && it.first == copy.first);
+        is_in_doubt || !copy.is_whole || !copy.candidates.iter().all(is_whole)
     }
 }
 
@@ -68,7 +72,7 @@ impl Logs for Disks {
         let Some((_, copy)) = self.newest_copy(&service.server, service.first) else {
             return Some(0);
         };
-        self.may_be_outdated(copy).then_some(copy.number)
+        self.may_be_outdated(&service.server, copy).then_some(copy.number)
     }
 
     fn is_superseded(&self, service: &Service) -> bool {
@@ -130,10 +134,14 @@ impl Remains {
             ensure!(has_log, "{} holds no log; leave that directory out", log.display());
         }
         let configs = directories.into_iter().map(|(host, it)| (host, it.join("amalgam.toml")));
+        let mut in_doubt = cluster.services();
+        in_doubt.retain(|it| {
+            it.hosts.iter().any(|&host| logs.was_refounded_since(host, it.given_up_at))
+        });
         Ok(Self {
             services: cluster.namings().cloned().collect(),
             configs: configs.collect(),
-            logs: Disks { rescue: logs, hosts: cluster.hosts.len() as HostId, narrate },
+            logs: Disks { rescue: logs, hosts: cluster.hosts.len() as HostId, in_doubt, narrate },
             cluster,
             _locks: locks,
         })
@@ -143,7 +151,8 @@ impl Remains {
     pub fn outdated_services(&self) -> Vec<(Service, Option<HostId>)> {
         let outdated = self.cluster.services().into_iter().filter_map(|service| {
             let (host, copy) = self.logs.newest_copy(&service.server, service.first)?;
-            self.logs.may_be_outdated(copy).then_some((service, copy.is_whole.then_some(host)))
+            let may_be_outdated = self.logs.may_be_outdated(&service.server, copy);
+            may_be_outdated.then_some((service, copy.is_whole.then_some(host)))
         });
         outdated.collect()
     }

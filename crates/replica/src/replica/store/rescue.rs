@@ -98,6 +98,12 @@ impl<S: Storage> Rescue<S> {
         rosters.map(|roster| roster.members.len()).max().unwrap_or(1)
     }
 
+    /// Whether the last resort has founded a group anew after the map had so many changes.
+    pub fn was_refounded_since(&self, group: HostId, changes: u64) -> bool {
+        let mut rosters = self.disks.iter().filter_map(|it| it.directory.roster(group));
+        rosters.any(|it| crate::replica::was_refounded_since(&it, changes))
+    }
+
     /// None if no disk has an entry of this host's log.
     pub fn plan(&self, group: HostId) -> Option<Rescued> {
         let mut plan = self.plan_from_replicas(group)?;
