@@ -27,4 +27,4 @@ Those were alternating runs of debug builds on four cores of a busy machine. Tra
 
 ## Elections
 A candidate began a new term after 2 s without its votes, so [a vote that took longer never counted](bugs/slow-guardian-keeps-a-restarted-ward-closed.md). A longer wait would only move that line.
-Now it keeps its term until somebody refuses it. A split vote still ends, since whoever has voted for a rival refuses.
+At first it then kept its term until somebody refused it. But [a deaf candidate](bugs/deaf-candidate-holds-up-a-takeover.md) hears no refusal, and held up every takeover. Now the wait doubles each time that it runs out.

@@ -203,6 +203,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Damage to a log's last forces passed for a torn tail, although its mirror had them](damaged-force-passed-for-a-torn-tail.md) | fixed |
 |  | [One damaged manifest ended a series of backups](damaged-old-cut-stops-all-backups.md) | fixed |
 |  | [A dead copy's knock and a takeover together left a healthy host down](dead-copy-and-a-takeover.md) | fixed |
+|  | [A candidate that went deaf kept its guardians from taking over](deaf-candidate-holds-up-a-takeover.md) | fixed |
 |  | [A host that hears nothing but sends much is called overloaded, so work aborts as `overload` in place of `failure`](deaf-host-passes-for-overloaded.md) | fixed |
 |  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](deaf-with-old-rosters.md) | fixed |
 |  | [A server that writes faster than the disks delays its host's decisions](decision-waits-behind-a-servers-records.md) | fixed |

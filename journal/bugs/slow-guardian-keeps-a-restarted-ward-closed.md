@@ -14,7 +14,7 @@ A candidate waits 2 s for its votes, and then begins a new term. A vote that tak
 On real processes a vote probably waits for several flushes. That was not traced.
 
 ## The fix
-That timer is gone. A candidate keeps its term, and repeats its request, until somebody refuses it or a later term begins. A start still takes about seven flushes in a row.
+That wait now doubles each time that it runs out. To drop it altogether [was a mistake](deaf-candidate-holds-up-a-takeover.md). A start still takes about seven flushes in a row.
 
 ## Tests
 `a_restarted_ward_opens_although_a_vote_that_it_needs_takes_seconds`.

@@ -10,7 +10,7 @@ use amalgam_core::{
 use amalgam_wire::{
     HostId, Outcome, Stamp, TxnId,
     record::{Data, Ended, Forget, Milestone, Record, Tail},
-    replica::{GroupMessage, Knock},
+    replica::{Body, GroupMessage, Knock},
 };
 
 use crate::world::{Process, SEGMENT_BYTES, World, ms};
@@ -259,6 +259,25 @@ fn a_ward_that_hears_its_guardians_but_reaches_only_one_keeps_none_from_knowing_
     let txn = world.start_force(1);
     let (_, took) = world.resolve(&[1, 2, 3], txn);
     assert!(took < ms(1000), "{took:?}");
+}
+
+#[test]
+fn a_ward_that_goes_deaf_as_a_candidate_keeps_no_guardian_from_taking_over() {
+    for (replicas, heard) in [(4, 0), (4, 1), (6, 0), (6, 2)] {
+        let mut world = open(0, replicas);
+        world.force(5);
+        world.weather.withholds = Some(|from, _, _| from == 0);
+        let txn = world.start_force(1);
+        world.kill_daemon(world.runs[0]);
+        world.withheld.clear();
+        world.weather.withholds = Some(|_, _, it| matches!(it, Body::Ballot(it) if !it.trial));
+        world.start(0);
+        assert!(world.pass_until(ms(3000), |it| !it.withheld.is_empty()).is_some());
+        world.weather.withholds = None;
+        world.weather.cuts.extend((heard + 1..replicas).map(|host| (host, 0)));
+        let (_, took) = world.resolve(&Vec::from_iter(1..replicas), txn);
+        assert!(took < ms(3000), "{took:?}");
+    }
 }
 
 #[test]

@@ -37,6 +37,10 @@ const RIGHT_OF_WAY: Duration = Duration::from_millis(10);
 /// it. The wait doubles, up to 320 ms.
 const FIRST_TRIAL: Duration = Duration::from_millis(10);
 
+/// How long a candidate whom nobody has refused first waits for its votes. It may have gone deaf, and its requests keep
+/// the voters from campaigning. But the votes may also be slow, so the wait doubles until somebody leads.
+const FIRST_CANDIDACY: Duration = Duration::from_secs(2);
+
 /// How often a ward is told of a term that it has not spoken in.
 const REMINDER: Duration = Duration::from_millis(400);
 
@@ -54,6 +58,8 @@ pub struct Election {
     campaign_at: Time,
     /// Since it last knew of a leader.
     attempts: u32,
+    /// Its candidacies that have run out since then.
+    lapses: u32,
     began_at: Time,
     is_refused: bool,
     answer_time: Duration,
@@ -124,6 +130,7 @@ impl Election {
     pub fn note_leader(&mut self, now: Time, own: Seat, leader: Seat, term: u64) {
         if term > self.led_term {
             (self.presumed, self.led_term, self.lost_at, self.attempts) = (leader, term, None, 0);
+            self.lapses = 0;
             self.campaign_at = if own == WARD { now } else { now + self.patience() };
         }
     }
@@ -305,8 +312,9 @@ impl Group {
 
     fn campaign(&mut self, turn: &mut Turn) {
         let (now, election) = (turn.now, &mut self.election);
-        if self.node.role() == Role::Candidate && !election.is_refused {
-            // Each vote costs an fsync, however slow, and a new term would void those on their way.
+        let is_unrefused = self.node.role() == Role::Candidate && !election.is_refused;
+        let candidacy = FIRST_CANDIDACY * (1 << election.lapses.min(16));
+        if is_unrefused && now.since(election.began_at) < candidacy {
             // Asking again makes up for losses, and keeps those who have voted from campaigning.
             election.campaign_at = now + RETRY.max(turn.answer_time);
             let canvass = Canvass { trial: false, last: self.node.last() };
@@ -319,6 +327,7 @@ impl Group {
             let wait = wait.mul_f32(turn.rng.random_range(0.5..1.0));
             election.attempts = election.attempts.saturating_add(1);
             (election.campaign_at, election.began_at) = (now + wait, now);
+            election.lapses += u32::from(is_unrefused);
             election.is_refused = false;
             self.tell_of_handover(turn);
             self.node.campaign();
