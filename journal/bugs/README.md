@@ -333,6 +333,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An entry that had been given up could stand in for its rotten replacement](hole-revived-a-dropped-entry.md) | fixed |
 |  | [One rotten frame could cost a replica many records that were intact](hole-took-intact-records.md) | fixed |
 |  | [A host that was back from an outage could be called overloaded](host-that-is-back-passes-for-overloaded.md) | fixed |
+|  | [After a pause, hot keys at their limit jammed for seconds in about one run of ten](hot-keys-jam-after-a-pause.md) | fixed |
 |  | [A change to the fleet froze a host whose disk hung](hung-disk-and-a-fleet-change-freeze-a-host.md) | fixed |
 | H2 | [One hung disk left transactions undecided for as long as it hung](hung-disk.md) | fixed |
 |  | [A service whose process hung did not fail over](hung-service-does-not-fail-over.md) | fixed |

@@ -24,6 +24,8 @@ const SMOOTHING: f64 = 64.0;
 /// The places lost for a crowded try, and won for any other. So about one try in eleven is crowded.
 const DECREASE: f64 = 0.25;
 const INCREASE: f64 = 0.025;
+/// The places that a crowded try takes. This acts at once, where the window itself shrinks only by many marks.
+const CROWDED_PLACES: f64 = 4.0;
 /// More places for each second that the oldest request has waited. Otherwise the busiest hosts fall behind alone.
 const PLACES_PER_SECOND: f64 = 3.0;
 /// The limit ends once nobody waits, and no try has been crowded for this long.
@@ -50,7 +52,7 @@ pub(super) struct Window {
 }
 
 struct Try {
-    /// It takes two places.
+    /// It takes [`CROWDED_PLACES`].
     is_crowded: bool,
     /// After that it sleeps or is in a convoy, and must not keep others out.
     counts_until: Time,
@@ -65,7 +67,7 @@ impl Window {
         let Some(places) = self.places else { return true };
         let mut free = places + PLACES_PER_SECOND * self.longest_wait(now).as_secs_f64();
         self.tries.values().all(|it| {
-            free -= if it.is_crowded { 2.0 } else { 1.0 };
+            free -= if it.is_crowded { CROWDED_PLACES } else { 1.0 };
             free > 0.0
         })
     }
@@ -159,6 +161,8 @@ mod tests {
         window.tick(at(400));
         assert_eq!(window.pop(at(400)), None);
         window.note_end(at(400), TxnId::none_at(0), false);
+        assert_eq!(window.pop(at(400)), None);
+        window.note_end(at(400), TxnId::none_at(1), false);
         assert!(window.pop(at(400)).is_some());
 
         window.tick(at(600));
