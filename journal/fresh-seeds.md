@@ -55,3 +55,4 @@ More places for each second of waiting (`PLACES_PER_SECOND`, which was 3) looked
 | 11.13 to 11.93 | 1 of 9 | 3,904 |
 
 So about one run in ten recovers late there, and small shifts decide which. A value that happens to pass would hide that, and fix nothing.
+[A crowded try now takes more places](bugs/hot-keys-jam-after-a-pause.md), which seems to make that rarer.
