@@ -590,6 +590,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Python task that opens a transaction of its own loses a parallel update in the one that started it](own-transaction-hides-a-lost-update.md) | fixed |
 |  | [A Python owner beside its own task, and greenlets, are vetoed even under `transact`](owner-and-child-are-vetoed-for-good.md) | fixed |
 |  | [After a VM rollback and a power loss, an owner can be told that its calls committed when others did](owner-is-told-of-another-historys-calls.md) | fixed |
+|  | [A handler's pool job could outlive its abort if an owner began later in the same Python process](owners-hook-hides-a-handlers-job.md) | fixed |
 |  | [The udev rule waited for a reboot, and probes failed with only IPv6](package-and-container-miss-devices.md) | fixed |
 |  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write.](parallel-calls-lose-an-unlocked-functions-update.md) | fixed |
 |  | [Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object.](parallel-calls-lose-an-unnoticed-update.md) | fixed |

@@ -15,7 +15,7 @@ import uvloop
 from helpers import Interrupted, once_async, serving
 from mock_daemon import daemon_for, txn
 
-from amalgam import Aborted, AsyncHost, Vetoed
+from amalgam import Aborted, AsyncHost, Vetoed, _lineage
 from amalgam.http import Join, joined, unchecked
 from amalgam.server import Server, Style, Vote, door, serve
 
@@ -99,6 +99,21 @@ async def test_what_a_handler_leaves_behind_does_not_outlive_its_abort(cluster, 
         if hasattr(sign, "task"):
             await asyncio.wait([sign.task])
         assert sign.events == events.split()
+
+
+async def test_a_job_is_awaited_although_an_owner_has_begun_after_the_server(cluster, monkeypatch):
+    sign, host = Sign(), AsyncHost(cluster.socket(0))
+    async with host, serving(cluster, 1, "sign", Style.TWO_PHASE, sign):
+        with suppress(Vetoed):
+            async with host.transaction() as tx:
+                await tx.call(1, "sign", "nothing")
+                # As when the process's first blocking owner begins only now.
+                monkeypatch.setattr(ThreadPoolExecutor, "submit", ThreadPoolExecutor.submit)
+                _lineage.trace_pools.__wrapped__()
+                await tx.call(1, "sign", "pool")
+                await tx.call(1, "sign", "veto")
+        await sign.ended.wait()
+        assert sign.events == ["painted", "ended"]
 
 
 async def test_a_task_that_a_library_starts_for_itself_outlives_an_abort(cluster):

@@ -274,5 +274,5 @@ def _is_agent(frame: FrameType) -> bool:
     """The search must not go on past the event loop, to the code that runs that."""
     module = frame.f_globals.get("__name__")
     is_loop = module in ("asyncio.events", "asyncio.runners")
-    is_wrapper = module == __name__
+    is_wrapper = module in (__name__, parent_of.__module__)
     return is_wrapper or (_package_of(frame) in _AGENTS and not is_loop)
