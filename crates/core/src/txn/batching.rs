@@ -10,9 +10,9 @@
 
 use std::time::Duration;
 
-use amalgam_wire::TxnId;
+use amalgam_wire::{TxnId, peer::Message};
 
-use super::{proofs::is_congested, table::Table};
+use super::table::Table;
 use crate::{Time, context::TxnContext};
 
 /// The wait is at most so many times [`crate::Config::force_pace`].
@@ -55,4 +55,14 @@ impl Batching {
     pub fn wake_at(&self) -> Option<Time> {
         self.send_at
     }
+}
+
+/// Whether this return or vote is to wait until its own host has the proof.
+pub(super) fn is_proved_first(cx: &TxnContext, _: &Message) -> bool {
+    is_congested(cx)
+}
+
+/// Its round trips take 2 ms longer than the quickest, on average.
+fn is_congested(cx: &TxnContext) -> bool {
+    cx.strain.queueing > Duration::from_millis(2)
 }

@@ -6,7 +6,7 @@
 //! trip after the return. Otherwise the host forces the entry. [`Basis`] is that choice.
 //!
 //! If the guardians are late, or cannot reach the receiver, it asks the host for the force.
-//! A [congested](super::batching) host hears its guardians itself, and sends the return only then.
+//! To [save packets](super::batching), a host may hear its guardians itself, and send the return only then.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -40,9 +40,6 @@ const TALLIES_MAX: usize = 1 << 16;
 const QUEUED_BYTES_MIN: usize = 64 << 10;
 /// With this much waiting for the log or for proofs, a host adds no more.
 const BYTES_MAX: usize = 64 << 20;
-
-/// A host is congested if its round trips take this much longer than the quickest, on average.
-const QUEUEING_MAX: Duration = Duration::from_millis(2);
 
 /// What proves an entry.
 #[derive(Clone, Copy, PartialEq)]
@@ -122,7 +119,7 @@ impl Proofs {
     pub fn send(&mut self, cx: &mut TxnContext, to: HostId, message: Message, basis: Basis) {
         let (queue, ticket) = match basis {
             Basis::Memory if planted!("return-unproved") => return cx.send(to, message),
-            Basis::Memory if is_congested(cx) => {
+            Basis::Memory if super::batching::is_proved_first(cx, &message) => {
                 self.wanted = cx.log.prove(cx.config.host);
                 (&mut self.proving, self.wanted)
             }
@@ -412,8 +409,4 @@ fn send_if_room(cx: &mut TxnContext, to: HostId, message: Message) {
 /// For a pledge, or a ballot: what a second history would have to say in the same place of the log.
 pub(crate) fn digest_of(kind: &str, what: impl Hash) -> u32 {
     crc32c::crc32c(&FxBuildHasher.hash_one((kind, what)).to_le_bytes())
-}
-
-pub(super) fn is_congested(cx: &TxnContext) -> bool {
-    cx.strain.queueing > QUEUEING_MAX
 }
