@@ -179,12 +179,17 @@ impl Placement {
     /// The operator's word that no machine of the fleet is reverted with its memory or cloned while it runs, and that a
     /// replaced machine is really off. It may change while a host runs, and hosts hear of that at different moments.
     ///
-    /// It gains the right to run with fewer than four replicas, where one such machine can lose a commit. It gains no
-    /// speed. It is off because a false word loses commits, and nobody notices. Turn it on for bare metal, or where
-    /// nobody can snapshot a machine's memory, if there are too few machines for four replicas. See
-    /// `journal/never-rolled-back.md`.
+    /// It gains a commit with a third of the packets, whose calls take one round trip instead of one and a half, and
+    /// the right to run with fewer than four replicas. It is off because a false word loses commits, and nobody
+    /// notices. Turn it on for bare metal, or where nobody can snapshot a machine's memory. See
+    /// `journal/commit-without-proofs.md` and `journal/never-rolled-back.md`.
     pub fn machines_are_never_rolled_back(&self) -> bool {
         self.machines_are_never_rolled_back
+    }
+
+    /// Whether that word spares proofs. A release before protocol 12 could not tell from a log that it has.
+    pub fn waives_proofs(&self) -> bool {
+        self.machines_are_never_rolled_back && self.protocol >= 12
     }
 
     /// The same, with or without a removed host whose servers may have left transactions prepared elsewhere.

@@ -9,7 +9,8 @@ use std::{
 };
 
 use amalgam_sim::{
-    AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, REVERT, Tracer, UNTUNED, VETOES, cost,
+    AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, NEVER_ROLLED_BACK, REVERT, Tracer, UNTUNED,
+    VETOES, cost,
 };
 
 #[derive(clap::Args)]
@@ -44,6 +45,10 @@ pub struct Args {
     /// Draw no settings: give every host the default ones, and six replicas. This adds 2^47 to the seed
     #[arg(long, conflicts_with_all = ["revert", "vetoes"])]
     untuned: bool,
+    /// Set machines_are_never_rolled_back, and in some runs switch it under load. With --revert that word is false, and
+    /// seeds must fail. This adds 2^48 to the seed
+    #[arg(long)]
+    never_rolled_back: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     failures_max: usize,
@@ -65,6 +70,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.seed |= if args.vetoes { VETOES } else { 0 };
     args.seed |= if args.failover { FAILOVER } else { 0 };
     args.seed |= if args.untuned { UNTUNED } else { 0 };
+    args.seed |= if args.never_rolled_back { NEVER_ROLLED_BACK } else { 0 };
     let passed = match args {
         Args { cost: true, .. } => show_costs()?,
         Args { trace: true, .. } => trace(&args),
@@ -104,7 +110,8 @@ fn campaign(args: &Args) -> anyhow::Result<bool> {
         );
     }
     // It takes clusters of many sizes, all faults and odd settings to reach them all.
-    let is_varied = args.hosts.is_none() && args.seed & (REVERT | VETOES | UNTUNED) == 0;
+    let is_varied =
+        args.hosts.is_none() && args.seed & (REVERT | VETOES | UNTUNED | NEVER_ROLLED_BACK) == 0;
     let missed = if is_varied { campaign.missed_paths() } else { Vec::new() };
     if !missed.is_empty() {
         println!("no seed reached: {}", missed.join(", "));

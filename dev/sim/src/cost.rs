@@ -99,8 +99,8 @@ pub fn cost(case: Case, hosts: u32, replicas: u32) -> Result<Cost, Violation> {
 }
 
 /// Counts the cost of a transaction whose hosts have worked together before. If `is_idle`, they have had no work
-/// for longer than `trust_idle` since, so their first proofs are forces.
-pub fn total_cost(shape: Shape, is_idle: bool) -> Result<TotalCost, Violation> {
+/// for longer than `trust_idle` since, so their first proofs are forces. `has_word` is `machines_are_never_rolled_back`.
+pub fn total_cost(shape: Shape, is_idle: bool, has_word: bool) -> Result<TotalCost, Violation> {
     const REPLICAS: u32 = 4;
     let nths = match shape {
         Shape::OneHost => 0..=0,
@@ -109,7 +109,8 @@ pub fn total_cost(shape: Shape, is_idle: bool) -> Result<TotalCost, Violation> {
         | Shape::Serial(hosts)
         | Shape::Chain(hosts) => 1..=hosts,
     };
-    let mut config = Config::new(0, Placement::ring((nths.end() + 1) * REPLICAS, REPLICAS));
+    let placement = Placement::ring((nths.end() + 1) * REPLICAS, REPLICAS);
+    let mut config = Config::new(0, placement.with_machines_are_never_rolled_back(has_word));
     if !is_idle {
         config.trust_idle = NEVER_IDLE;
     }

@@ -111,6 +111,8 @@ pub struct Weather {
     pub changes_fleet: bool,
     /// Between planned moves of the roaming store.
     pub move_gap: Duration,
+    /// Between changes of the operator's word on rollbacks, if there are any.
+    pub word_gap: Option<Duration>,
 }
 
 impl Mix {
@@ -193,6 +195,13 @@ impl Mix {
         }
         self.workload.roaming_hosts = hosts;
         self.weather.move_gap = dice.span(ms(30), ms(4000));
+    }
+
+    /// The operator says that no machine is rolled back, and in some runs keeps taking that back.
+    pub fn give_word(&mut self, dice: &mut Dice) {
+        self.config.placement =
+            self.config.placement.clone().with_machines_are_never_rolled_back(true);
+        self.weather.word_gap = dice.chance(400).then(|| dice.span(ms(20), ms(2000)));
     }
 
     pub fn hosts(&self) -> u32 {
@@ -348,6 +357,7 @@ impl Weather {
             reckless: reckless && replicated,
             changes_fleet: false,
             move_gap: Duration::ZERO,
+            word_gap: None,
         }
     }
 }

@@ -87,6 +87,10 @@ pub const VETOES: u64 = 1 << 46;
 /// With this bit a seed draws no settings: the hosts have the defaults, and six replicas.
 pub const UNTUNED: u64 = 1 << 47;
 
+/// With this bit the operator has said that no machine is rolled back, so most proofs are skipped. The word is taken back
+/// before a machine is set back, but with [`REVERT`] it is false. Replaced machines wake up in spite of it.
+pub const NEVER_ROLLED_BACK: u64 = 1 << 48;
+
 /// What came of one seed.
 #[derive(Debug, Default, PartialEq)]
 pub struct Report {
@@ -108,7 +112,7 @@ pub fn is_set_back(seed: u64) -> bool {
 
 fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     let bits = TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER | VETOES | UNTUNED;
-    let mut dice = Dice::new(seed & !bits);
+    let mut dice = Dice::new(seed & !(bits | NEVER_ROLLED_BACK));
     let is_untuned = seed & UNTUNED != 0;
     let mut mix = if is_untuned { Mix::draw_untuned } else { Mix::draw }(&mut dice, hosts);
     if seed & REVERT != 0 && seed & AMNESIA != 0 {
@@ -124,6 +128,9 @@ fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
         if seed as u32 / 200 % 2 == 1 && !is_untuned {
             mix.config.follow_bytes = 0;
         }
+    }
+    if seed & NEVER_ROLLED_BACK != 0 {
+        mix.give_word(&mut dice);
     }
     mix.config.disks_are_never_restored = !is_untuned && (seed % 4 == 3) != (seed & TWIN != 0);
     mix.workload.has_last_calls = seed & LAST_CALLS != 0;
@@ -209,6 +216,7 @@ impl World {
             return;
         }
         self.announce("set back");
+        let had_word = self.has_word();
         let [id, _] = [&mut *self, &mut twin].map(|world| {
             world.expect_rest(RECOVERY_TIME_MAX);
             world.approach_snapshot()
@@ -216,6 +224,9 @@ impl World {
         self.stage_set_back(id, twin);
         self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
         self.run_until(self.now() + GRUDGE);
+        if had_word {
+            self.set_word(true);
+        }
     }
 
     fn storm(&mut self) {

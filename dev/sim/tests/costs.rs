@@ -24,21 +24,47 @@ const AFTER_A_PAUSE: Limits = [
     (Shape::Chain(4), 9.0, 5, 128, 236),
 ];
 
+/// With `machines_are_never_rolled_back`: a round trip for each stage of calls, and one for the end.
+const WITHOUT_PROOFS: Limits = [
+    (Shape::OneHost, 1.0, 1, 8, 12),
+    (Shape::ReadOnly(3), 2.0, 0, 32, 65),
+    (Shape::Parallel(3), 2.0, 1, 40, 77),
+    (Shape::Parallel(4), 2.0, 1, 48, 94),
+    (Shape::Serial(4), 5.0, 1, 48, 94),
+    (Shape::Chain(4), 5.0, 1, 48, 100),
+];
+
+/// An idle host must first force that it skips proofs again.
+const WITHOUT_PROOFS_AFTER_A_PAUSE: Limits = [
+    (Shape::OneHost, 2.0, 2, 24, 36),
+    (Shape::ReadOnly(3), 3.0, 1, 96, 185),
+    (Shape::Parallel(3), 3.0, 2, 104, 191),
+    (Shape::Parallel(4), 3.0, 2, 128, 238),
+    (Shape::Serial(4), 9.0, 5, 128, 238),
+    (Shape::Chain(4), 9.0, 5, 128, 244),
+];
+
 #[test]
 fn no_common_transaction_takes_more_round_trips_forces_or_packets_than_it_did() {
-    assert_within(WHEN_BUSY, false);
+    assert_within(WHEN_BUSY, false, false);
 }
 
 #[test]
 fn the_first_transaction_after_a_pause_costs_no_more_than_it_did() {
-    assert_within(AFTER_A_PAUSE, true);
+    assert_within(AFTER_A_PAUSE, true, false);
 }
 
-fn assert_within(limits: Limits, is_idle: bool) {
+#[test]
+fn no_transaction_waits_for_a_proof_of_a_return_if_machines_are_never_rolled_back() {
+    assert_within(WITHOUT_PROOFS, false, true);
+    assert_within(WITHOUT_PROOFS_AFTER_A_PAUSE, true, true);
+}
+
+fn assert_within(limits: Limits, is_idle: bool, has_word: bool) {
     let mut dearer = Vec::new();
     for (shape, round_trips, forces, fsyncs, packets) in limits {
         let (cost, limit) = (
-            total_cost(shape, is_idle).unwrap(),
+            total_cost(shape, is_idle, has_word).unwrap(),
             TotalCost { round_trips, forces, fsyncs, packets },
         );
         println!("{shape:?}: {cost:?}");

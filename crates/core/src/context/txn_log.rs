@@ -63,6 +63,11 @@ impl TxnLog<'_> {
         self.replicas.can_prove(self.now)
     }
 
+    /// The same, and says whether the log has it that this host skips proofs.
+    pub fn may_skip_proof(&mut self) -> bool {
+        self.replicas.may_skip_proof(self.now)
+    }
+
     /// Has the guardians tell `listener` when they hold the last record.
     pub fn prove(&mut self, listener: HostId) -> Ticket {
         self.replicas.prove(listener)

@@ -267,7 +267,9 @@ impl Host {
                     if !marks.contains(Marks::WAITED) {
                         admission.handle_return(cx.now.since(sent_at), returned);
                     }
-                    if !cx.replicas.has_guardians() && from != cx.config.host {
+                    let has_proofs =
+                        cx.replicas.has_guardians() && !cx.config.placement.waives_proofs();
+                    if !has_proofs && from != cx.config.host {
                         admission.time_round_trip(cx.now, from, &mut cx.out);
                     }
                 }

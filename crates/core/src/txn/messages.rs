@@ -15,6 +15,7 @@ use super::{
     calls::Caller,
     causes::{already_ended, lost_its_part, unknown_cause},
     proofs::{Basis, digest_of},
+    waiver::Waiver,
 };
 use crate::context::TxnContext;
 
@@ -206,6 +207,11 @@ impl Manager {
         if !self.shared.can_log(cx) {
             let is_closed = crate::txn::not_open(cx).map(|_| true);
             return cx.send(from, Return { may_run_on: Some(true), is_closed, ..refusal });
+        }
+        let mut waiver = Waiver::default();
+        waiver.note_call(call);
+        if waiver.applies(cx) {
+            return cx.send(from, refusal);
         }
         let basis =
             if planted!("refusal-not-pledged") { Basis::Nothing } else { Basis::cheapest(cx) };

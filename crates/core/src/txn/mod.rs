@@ -8,7 +8,7 @@
 //! So a stage of calls takes one and a half round trips, and the commit one round trip and one force. A machine
 //! that is rolled back can get no return proved, and the [accounts](calls::accounts) show a call that it has forgotten. If the
 //! replicas lose their memory, [`crate::fencing`] gets the redo back. [`crate::news`] stops a transaction that has
-//! lost a lock.
+//! lost a lock. With the operator's word that no machine is rolled back, most proofs are [waived](waiver).
 //!
 //! The [`Manager`] only finds the branch that a local [request](requests) or a peer's [message](messages) is for. A
 //! branch is made of parts that each own their state, and that never call the branch:
@@ -40,6 +40,7 @@ mod requests;
 mod shared;
 mod stop;
 mod table;
+mod waiver;
 mod withheld;
 
 use std::time::Duration;

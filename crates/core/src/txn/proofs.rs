@@ -50,6 +50,8 @@ pub(crate) enum Basis {
     Disks,
     /// Nothing: a host without guardians has nobody to hold it.
     Nothing,
+    /// Nothing, since the proof is [waived](super::waiver). A vote is then as one from memory.
+    Waived,
 }
 
 impl Basis {
@@ -125,6 +127,10 @@ impl Proofs {
             }
             Basis::Memory => (&mut self.proposing, cx.log.prove(to)),
             Basis::Disks if !planted!("vote-before-force") => (&mut self.forcing, cx.log.force()),
+            Basis::Waived => {
+                cx.out.count("returns_unproved");
+                return send_if_room(cx, to, message);
+            }
             _ => return cx.send(to, message),
         };
         self.has_asked |= basis == Basis::Memory;

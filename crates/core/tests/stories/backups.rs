@@ -15,7 +15,10 @@ use amalgam_wire::{
     record::{Data, Restoring},
 };
 
-use crate::stage::{Process, Stage, hears};
+use crate::{
+    stage::{Process, Stage, hears},
+    without_proofs::set_word,
+};
 
 const ALL: [HostId; 4] = [0, 1, 2, 3];
 const STORE: &str = "store";
@@ -136,6 +139,27 @@ fn a_transaction_that_commits_only_after_the_cut_is_aborted_by_a_restore() {
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
     assert!(cut.0[&1].open().contains_key(&txn));
     assert_eq!(restored_commits(&mut stage, &cut), [1, 1]);
+}
+
+#[test]
+fn a_cut_has_the_commits_of_a_dead_host_whose_guardians_never_saw_its_votes() {
+    let (mut stage, owner, stores) = cluster();
+    set_word(&mut stage, ALL, true);
+    stage.transact(owner, &stores);
+    stage.crash(2);
+    let living = [0, 1, 3];
+    let leader = (0..100).find_map(|_| {
+        stage.pass_ms(50);
+        let leads = |&it: &HostId| order(&mut stage, it, arm(&living)).unwrap().groups.contains(&2);
+        Vec::from_iter(living.into_iter().filter(leads)).pop()
+    });
+    order_all(&mut stage, &living, Take {});
+    order_all(&mut stage, &living, Confirm {});
+    let holder = |group| if group == 2 { leader.unwrap() } else { group };
+    let cut = Ledgers(ALL.map(|group| (group, ledger(&mut stage, holder(group), group))).into());
+    assert_eq!(cut.0[&2].stream(STORE).unwrap().next, 1);
+    assert_eq!(cut.settle(2, STORE).unwrap().collected.len(), 1);
+    assert_eq!(cut.inconsistency(), None);
 }
 
 #[test]

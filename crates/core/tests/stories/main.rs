@@ -50,4 +50,5 @@ mod two_histories;
 mod unproved_replies;
 mod views;
 mod wide_fences;
+mod without_proofs;
 mod witnesses;

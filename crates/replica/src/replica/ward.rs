@@ -71,6 +71,11 @@ impl Replicas {
         self.witnessing.takes_proof(now, self.writer.open_term())
     }
 
+    /// Notes that a proof is wanted, and says whether the log allows doing without it.
+    pub fn may_skip_proof(&mut self, now: Time) -> bool {
+        self.can_prove(now) && self.witnessing.skips_proofs(self.forced)
+    }
+
     /// Has the guardians tell `listener` when they hold the last record, if [`Self::can_prove`] allowed that.
     /// [`Event::Proposed`] says which entry that is, unless an [`Event::Forced`] covers the ticket first.
     pub fn prove(&mut self, listener: HostId) -> Ticket {

@@ -11,6 +11,9 @@
 //!    record alone would not do, since it could be all that is left of a history that a rollback has erased.
 //! 4. A new term that finds witnesses in the ledger has a gap, unless enough of them
 //!    [remember](Memory).
+//! 5. With the operator's word on rollbacks, the record also says that the ward *skips proofs*, and it does so once
+//!    that is forced. Only the run that wrote it then has all that it has said, so any later run has a gap.
+//!    When the word is taken back, the ward names its witnesses again. That record follows all that was not proved.
 
 use std::time::Duration;
 
@@ -30,7 +33,7 @@ pub enum Memory {
     Whole,
     /// Enough of them have run ever since, and some have yet to say so.
     Unknown,
-    /// Too many have restarted.
+    /// Too many have restarted, or a ward that skipped proofs has.
     Lost,
 }
 
@@ -42,6 +45,10 @@ pub(super) struct Witnessing {
     used_at: Option<Time>,
     idle_time: Duration,
     with_votes: bool,
+    /// While its last record says that it skips proofs: the force of the first that did.
+    skips_from: Option<Ticket>,
+    /// The last term in which this run has named witnesses.
+    named_in: Option<u64>,
     pub is_stopping: bool,
     readmission: Option<Readmission>,
 }
@@ -74,6 +81,8 @@ impl Witnessing {
             used_at: None,
             idle_time: config.trust_idle,
             with_votes: config.coordinator_log,
+            skips_from: None,
+            named_in: None,
             is_stopping: false,
             readmission: None,
         }
@@ -83,6 +92,11 @@ impl Witnessing {
     pub fn takes_proof(&mut self, now: Time, term: Option<u64>) -> bool {
         self.used_at = Some(now);
         self.state == State::On && self.term == term && !planted!("proofs-are-forces")
+    }
+
+    /// Whether the log says that proofs are skipped. It counts only while memory may give them.
+    pub fn skips_proofs(&self, forced: Ticket) -> bool {
+        self.skips_from.is_some_and(|force| force <= forced || planted!("skipping-unforced"))
     }
 
     pub fn is_off(&self) -> bool {
@@ -102,15 +116,22 @@ impl Witnessing {
         let Some(term) = self.term else { return };
         self.used_at.take_if(|at| turn.now.since(*at) >= self.idle_time);
         let is_wanted = self.used_at.is_some() && !self.is_stopping && group.has_guardians();
+        let skips = turn.directory.map.waives_proofs();
         self.state = match self.state {
             _ if group.masks_any() => return self.readmit(forced, writer, group, turn),
             State::Off if is_wanted && !group.store.ledger.has_gap() => {
-                State::Starting(self.name_witnesses(term, writer, group))
+                self.skips_from = None;
+                State::Starting(self.name_witnesses(term, skips, writer, group))
             }
             State::Starting(force) if force <= forced || planted!("witnesses-unforced") => {
                 State::On
             }
             State::On if !is_wanted => State::Ending(force_pledge(b"no more witnesses", writer)),
+            State::On if skips != self.skips_from.is_some() => {
+                turn.out.count("proofs_switched");
+                self.name_witnesses(term, skips, writer, group);
+                State::On
+            }
             State::Ending(force) if force <= forced || planted!("witnesses-end-at-once") => {
                 writer.write(Witnesses { term, ..Witnesses::default() }.into());
                 writer.force();
@@ -130,11 +151,21 @@ impl Witnessing {
         self.readmission.as_ref().map(|it| it.give_up_at)
     }
 
-    fn name_witnesses(&self, term: u64, writer: &mut Writer, group: &Group) -> Ticket {
+    fn name_witnesses(
+        &mut self,
+        term: u64,
+        skips: bool,
+        writer: &mut Writer,
+        group: &Group,
+    ) -> Ticket {
         let incarnations = group.store.promises.incarnations.clone();
         let (epoch, with_votes) = (Some(group.roster().epoch), Some(self.with_votes));
-        writer.write(Witnesses { term, incarnations, epoch, with_votes }.into());
-        writer.force()
+        let skips_proofs = skips.then_some(true);
+        writer.write(Witnesses { term, incarnations, epoch, with_votes, skips_proofs }.into());
+        let force = writer.force();
+        self.skips_from = skips.then(|| self.skips_from.unwrap_or(force));
+        self.named_in = Some(term);
+        force
     }
 
     fn readmit(&mut self, forced: Ticket, writer: &mut Writer, group: &mut Group, turn: &mut Turn) {
@@ -160,7 +191,7 @@ impl Witnessing {
             if let Some(term) =
                 self.term.filter(|_| matches!(self.state, State::Starting(_) | State::On))
             {
-                self.name_witnesses(term, writer, group);
+                self.name_witnesses(term, self.skips_from.is_some(), writer, group);
             }
         } else if !group.has_quorum_unmasked() || readmission.give_up_at <= turn.now {
             turn.out.count("terms_ended_for_a_restart");
@@ -187,6 +218,13 @@ impl Replicas {
         let Some(witnesses) = group.store.ledger.witnesses() else { return Memory::Whole };
         if group.has_handed_over(witnesses.term) {
             return Memory::Whole;
+        }
+        if witnesses.skips_proofs() && !planted!("witnesses-vouch-for-skipped-proofs") {
+            // The ward proposes its own records again, unless it is rolled back or its log is founded anew.
+            let has_run_on = self.witnessing.named_in == Some(witnesses.term)
+                && self.shared.directory.map.waives_proofs()
+                && witnesses.epoch() == group.roster().epoch;
+            return if has_run_on { Memory::Whole } else { Memory::Lost };
         }
         let Quorums { replicas: seats, memory: needed, .. } = group.quorums;
         let has_run_on = |&seat: &usize| {

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A map reaches every machine within this time.
-const SPREAD_MS: u32 = 600;
+pub(super) const SPREAD_MS: u32 = 600;
 
 #[derive(Default)]
 pub struct Fleet {
@@ -314,6 +314,7 @@ impl World {
         let map = &self.mix.config.placement;
         let (rosters, reopenings) = (map.rosters().to_vec(), map.reopenings().to_vec());
         let new = Placement::of(sites).with_services(map.services().to_vec());
+        let new = new.with_machines_are_never_rolled_back(self.has_word());
         self.publish_map(new.with_rosters(rosters).with_reopenings(reopenings));
     }
 

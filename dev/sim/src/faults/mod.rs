@@ -14,6 +14,7 @@ mod restore;
 mod revert;
 mod revival;
 mod set_back;
+mod word;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -116,6 +117,7 @@ pub enum Action {
     Employ(HostId),
     Scrap(MachineId),
     OperateService,
+    SwitchWord,
 }
 
 /// The state of the troublemaker.
@@ -148,6 +150,9 @@ impl World {
         self.nemesis.horizon = horizon;
         self.network.noise = self.mix.weather.noise;
         self.network.fetch_delay = self.mix.weather.fetch_delay;
+        if let Some(gap) = self.mix.weather.word_gap {
+            self.agenda.after(gap, Event::Fault(Action::SwitchWord));
+        }
         if !self.mix.weather.kinds.is_empty() {
             self.agenda.after(self.dice.about(self.mix.weather.gap), Event::Fault(Action::Draw));
         }
@@ -238,6 +243,7 @@ impl World {
             Action::DeliverMap(machine) => self.deliver_map(machine),
             Action::Resume(host) => self.set_state(host, State::Active),
             Action::OperateService => self.operate_service(),
+            Action::SwitchWord => self.switch_word(),
             Action::Employ(host) => self.employ(host),
             Action::Scrap(machine) => self.cut_power(machine, Time(u64::MAX)),
         }

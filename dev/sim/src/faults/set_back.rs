@@ -23,6 +23,9 @@ impl World {
             let other = self.dice.pick(&others);
             self.add_process(self.current[other as usize], Role::Owner);
         }
+        if self.has_word() {
+            self.withdraw_word();
+        }
         let span = self.dice.span(ms(1), ms(300));
         self.run_until(self.now() + span);
         self.current[host as usize]

@@ -158,7 +158,8 @@ fn record_items(record: Record, data_max: usize) -> Vec<Item> {
             ("released", json!({ "host": it.host, "position": position(it.position) }))
         }
         Record::Witnesses(it) => {
-            ("witnesses", json!({ "term": it.term, "replicas": it.incarnations.len() }))
+            let (replicas, skips) = (it.incarnations.len(), it.skips_proofs);
+            ("witnesses", json!({ "term": it.term, "replicas": replicas, "skips_proofs": skips }))
         }
         Record::News(it) => {
             let dead = (!it.dead.is_empty()).then_some(it.dead);

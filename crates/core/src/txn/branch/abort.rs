@@ -21,7 +21,7 @@ use crate::{
     txn::{
         calls::{Call, Callee, Caller},
         causes::{lost_its_part, not_open, unknown_cause},
-        coordinator::{Release, Returns, owner::Owner},
+        coordinator::{Guard, Release, Returns, owner::Owner},
         shared::Shared,
         stop::{Cause, Stop, Word},
     },
@@ -188,8 +188,13 @@ impl Branch {
             self.interrupt(cx, shared, &abort, self.is_late(), &mut callers);
             if self.is_root() {
                 self.chain.orphan_heir(&abort);
-                let (has_called, is_late) = (self.has_called(), self.is_late());
-                self.role.coordinator().begin_abort(cx, &mut shared.proofs, has_called, is_late);
+                let guard = match self.has_called() {
+                    true if self.waiver.applies(cx) => Guard::Waived,
+                    true => Guard::Force,
+                    false => Guard::CalledNobody,
+                };
+                let is_late = self.is_late();
+                self.role.coordinator().begin_abort(cx, &mut shared.proofs, guard, is_late);
             }
             self.enter(cx.now, State::Stopped(Stop::new(cx.now, abort.clone()).into()));
         }

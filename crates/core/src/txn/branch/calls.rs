@@ -64,6 +64,7 @@ impl Branch {
             cx.out.count("stray_calls");
             return Err(already_ended());
         }
+        self.waiver.note_call(call);
         if call.late {
             self.stage.make_late();
         }
@@ -139,6 +140,9 @@ impl Branch {
         }
         let Some(stamp) = self.track(cx, shared, caller, Callee::Peer(host)) else { return };
         self.participant.note_output();
+        // A confirmation must also find out a host that has been taken over.
+        let waives_proof = self.waiver.extends_to_callees(cx)
+            && (kind != Some(CallKind::Confirm) || planted!("confirmation-unproved"));
         let call = peer::Call {
             call: stamp,
             txn: self.txn,
@@ -153,6 +157,7 @@ impl Branch {
             redeems,
             confirms,
             audit,
+            waives_proof: waives_proof.then_some(true),
             marks: cx.marks.of(self.txn),
             is_chained: self.chain.is_chained().then_some(true),
             trace: self.observed.trace(),
@@ -164,11 +169,11 @@ impl Branch {
         self.calls.note_sent(stamp, digest);
         if self.is_late() && !planted!("late-call-unproved") {
             // The callee may have voted, and could not take this call back if this host forgot it.
-            self.withheld.pledge(cx, &mut shared.proofs, digest);
+            self.guard_against_rollback(cx, shared, digest);
             return self.after_proof(cx, shared, Unproved::Call(host, call.into()));
         }
         if self.is_root() && !planted!("call-unlogged") {
-            self.withheld.pledge(cx, &mut shared.proofs, digest);
+            self.guard_against_rollback(cx, shared, digest);
         }
         cx.send(host, call);
     }

@@ -32,6 +32,7 @@ impl Branch {
         Ok(Self {
             user: self.user,
             participant,
+            waiver: self.waiver,
             tree: self.tree.for_heir(hosts, self.is_root()),
             chain: self.chain.extend(self.txn, next, self.is_root().then_some(self.arrived_at)),
             observed: self.observed.clone(),

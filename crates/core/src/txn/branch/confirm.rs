@@ -30,11 +30,13 @@ impl Branch {
         cx.out.count("views_confirmed");
         let stamp = shared.next_stamp();
         // With the time, a handler that runs again after a rollback cannot make the same pledge.
-        self.withheld.pledge(
-            cx,
-            &mut shared.proofs,
-            digest_of("confirm", (self.txn, stamp, cx.now.0)),
-        );
+        let digest = digest_of("confirm", (self.txn, stamp, cx.now.0));
+        if self.is_root() && self.calls.is_empty() && !self.has_called() {
+            // It has read nothing. This is how an owner waits for the proof of its id.
+            self.guard_against_rollback(cx, shared, digest);
+        } else {
+            self.withheld.pledge(cx, &mut shared.proofs, digest);
+        }
         let audit = caller.within().map(|_| Audit {
             host: cx.config.host,
             number: stamp.sequence,

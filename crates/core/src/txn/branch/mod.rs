@@ -52,6 +52,7 @@ use crate::{
         participant::{Participant, deliveries::Deliveries},
         recovery::inquiry::Inquiry,
         stop::Stop,
+        waiver::Waiver,
         withheld::Withheld,
     },
 };
@@ -80,6 +81,7 @@ pub(super) struct Branch {
     tree: Tree,
     deliveries: Deliveries,
     withheld: Withheld,
+    waiver: Waiver,
     inquiry: Inquiry,
     pub chain: Chain,
     pub observed: Observed,
@@ -205,6 +207,7 @@ impl Branch {
             tree: Tree::default(),
             deliveries: Deliveries::default(),
             withheld: Withheld::default(),
+            waiver: Waiver::default(),
             inquiry: Inquiry::default(),
             chain: Chain::default(),
             observed: Observed::default(),

@@ -2,7 +2,7 @@
 //!
 //! Each return to another host is one record in this host's log, and holds the branch's ballot. If all its servers
 //! are stores that have offered their votes, the ballot holds the vote and the redo too, so the root will not ask.
-//! The caller uses a return only once it is [proved](crate::txn::proofs).
+//! The caller uses a return only once it is [proved](crate::txn::proofs), unless it has [waived](crate::txn::waiver) that.
 
 use amalgam_wire::{
     Abort, Answer, CallResult, HostId, Reason, Stamp, Vote,
@@ -39,7 +39,7 @@ impl Branch {
         cx.out.count("begins_proved");
         self.set_owner(Owner::Beginning { session, tag });
         // With the time, two histories cannot make the same pledge.
-        self.withheld.pledge(cx, &mut shared.proofs, digest_of("begin", (self.txn, cx.now.0)));
+        self.guard_against_rollback(cx, shared, digest_of("begin", (self.txn, cx.now.0)));
         self.after_proof(cx, shared, Unproved::Begin);
     }
 
@@ -128,11 +128,8 @@ impl Branch {
                     && call.news != cx.news.version()
                     && !planted!("rerun-call-unproved")
                 {
-                    self.withheld.pledge(
-                        cx,
-                        &mut shared.proofs,
-                        digest_of("return", (call.stamp, call.digest)),
-                    );
+                    let digest = digest_of("return", (call.stamp, call.digest));
+                    self.guard_against_rollback(cx, shared, digest);
                 }
                 self.answer(cx, shared, call.caller, returned.result);
                 self.release_proved(cx, shared);
@@ -166,7 +163,7 @@ impl Branch {
             self.is_root() && !matches!(caller, Caller::Peer { .. }) && caller.within().is_none();
         if is_for_owner && self.failure().is_none() && !planted!("local-reply-unproved") {
             let digest = digest_of("reply", (self.txn, shared.next_stamp(), cx.now.0));
-            self.withheld.pledge(cx, &mut shared.proofs, add_result(digest, &result));
+            self.guard_against_rollback(cx, shared, add_result(digest, &result));
         }
         self.answer(cx, shared, caller, result);
     }
@@ -225,8 +222,11 @@ impl Branch {
         vote: Option<Basis>,
     ) {
         let digest = add_result(digest_of("return", returned.call), &returned.result);
-        let basis;
-        (returned.ballots, basis) = self.cast(cx, shared, vote, digest);
+        let basis = match vote.unwrap_or_else(|| Basis::cheapest(cx)) {
+            Basis::Memory if self.waiver.applies(cx) => Basis::Waived,
+            basis => basis,
+        };
+        returned.ballots = self.cast(cx, shared, basis, vote.is_some(), digest);
         returned.marks = cx.marks.of(self.txn);
         match cx.strain.has_spare_cpu() {
             true => returned.served_us = self.participant.take_served_us(),
@@ -235,16 +235,16 @@ impl Branch {
         shared.proofs.send(cx, to, returned.into(), basis);
     }
 
-    /// Logs the branch's ballot, for a message with this digest. Gives up all the ballots that the message is to
-    /// carry, and says what must prove it.
+    /// Logs the branch's ballot, for a message with this digest that `basis` will prove. Gives up all the ballots that
+    /// the message is to carry.
     pub(super) fn cast(
         &mut self,
         cx: &mut TxnContext,
         shared: &mut Shared,
-        vote: Option<Basis>,
+        basis: Basis,
+        has_vote: bool,
         digest: u32,
-    ) -> (Vec<Ballot>, Basis) {
-        let basis = vote.unwrap_or_else(|| Basis::cheapest(cx));
+    ) -> Vec<Ballot> {
         let mut own = Ballot {
             branch: self.stamp,
             position: shared.next_stamp(),
@@ -252,7 +252,7 @@ impl Branch {
             taken: self.tree.accounts().taken.clone(),
             confirmed: self.tree.accounts().confirmed.clone(),
             uncompared: cx.uncompared().iter().copied().collect(),
-            ..self.participant.draft_ballot(cx, vote)
+            ..self.participant.draft_ballot(cx, has_vote.then_some(basis))
         };
         let mut ballots = if self.is_root() { Vec::new() } else { self.tree.ballots_mut().take() };
         // With the time, two histories differ even if their servers have changed only their memory.
@@ -267,7 +267,19 @@ impl Branch {
         };
         self.participant.cast(cx, &mut own, basis, self.is_late());
         ballots.push(own);
-        (ballots, basis)
+        ballots
+    }
+
+    /// Pledges a digest that only a rollback of this host could contradict, unless such proofs are waived.
+    pub(super) fn guard_against_rollback(
+        &mut self,
+        cx: &mut TxnContext,
+        shared: &mut Shared,
+        digest: u32,
+    ) {
+        if !self.waiver.applies(cx) {
+            self.withheld.pledge(cx, &mut shared.proofs, digest);
+        }
     }
 
     /// Does this once the branch's last pledge is proved.

@@ -33,6 +33,7 @@ impl Branch {
                 self.failure().or(self.end().flatten()).cloned().unwrap_or_else(already_ended);
             return bearer.into_iter().for_each(|(to, tag)| refuse(cx, to, tag, abort.clone()));
         };
+        self.waiver.note_server(cx, server);
         let invocation =
             Invocation { txn: self.txn, call: stamp.sequence, server, payload, bearer };
         if let Some(invocation) = self.deliveries.pass(cx, &mut shared.proofs, stamp, invocation) {
@@ -64,6 +65,7 @@ impl Branch {
         if self.is_late()
             || self.has_stopped()
             || !self.participant.has_volatile_vote_of(invocation.server)
+            || self.waiver.applies(cx)
             || planted!("no-retraction")
         {
             return self.deliver_now(cx, shared, invocation);

@@ -21,7 +21,10 @@ use crate::{
     context::TxnContext,
     servers::ServerId,
     txn::{
-        calls::Caller, coordinator::owner::Owner, proofs::digest_of, shared::Shared,
+        calls::Caller,
+        coordinator::owner::Owner,
+        proofs::{Basis, digest_of},
+        shared::Shared,
         withheld::Unproved,
     },
 };
@@ -81,11 +84,8 @@ impl Branch {
         }
         self.deadline = self.deadline.min(cx.now + VOTING_TIME);
         if !planted!("prepare-unproved") {
-            self.withheld.pledge(
-                cx,
-                &mut shared.proofs,
-                digest_of("prepare", (self.txn, self.chain.next(), cx.now.0)),
-            );
+            let digest = digest_of("prepare", (self.txn, self.chain.next(), cx.now.0));
+            self.guard_against_rollback(cx, shared, digest);
         }
         self.after_proof(cx, shared, Unproved::Round);
     }
@@ -206,7 +206,8 @@ impl Branch {
     fn vote(&mut self, cx: &mut TxnContext, shared: &mut Shared, asker: HostId) {
         let has_heir = self.chain.next().is_some();
         let vote = self.has_all_votes().then(|| self.participant.basis_of_vote(cx, has_heir));
-        let (ballots, basis) = self.cast(cx, shared, vote, self.stage.round());
+        let basis = vote.unwrap_or_else(|| Basis::cheapest(cx));
+        let ballots = self.cast(cx, shared, basis, vote.is_some(), self.stage.round());
         self.enter(cx.now, State::Working);
         let voted =
             Voted { txn: self.txn, round: self.stage.round(), ballots, news: None, proof: None };

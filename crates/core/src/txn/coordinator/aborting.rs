@@ -22,11 +22,21 @@ const UNFORCED_TIME_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Aborting {
-    /// The force of the abort. A root that has called nobody needs none.
+    guard: Guard,
     force: Option<Ticket>,
     is_announced: bool,
     /// All calls have been accounted for since the cause was known, so a veto is a true one.
     was_accounted_for: bool,
+}
+
+/// What keeps a rollback of the root from turning its abort into a commit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Guard {
+    Force,
+    /// No lock waits for the abort, so it is forced only if its owner asks to commit.
+    CalledNobody,
+    /// The [operator's word](crate::txn::waiver).
+    Waived,
 }
 
 /// How the cancelled calls of a root stand.
@@ -55,17 +65,21 @@ impl Coordinator {
         &mut self,
         cx: &mut TxnContext,
         proofs: &mut Proofs,
-        has_called: bool,
+        guard: Guard,
         is_late: bool,
     ) {
         assert!(self.is_collecting(), "{} aborts when {:?}", self.txn, self.state);
-        let force = has_called.then(|| {
+        let force = (guard == Guard::Force).then(|| {
             cx.log.pledge(digest_of("abort", self.txn));
             proofs.force(cx, self.txn)
         });
         // Votes are collected only once all calls are accounted for, and every later call is proved first.
-        self.state =
-            State::Aborting(Aborting { force, is_announced: false, was_accounted_for: is_late });
+        self.state = State::Aborting(Aborting {
+            guard,
+            force,
+            is_announced: false,
+            was_accounted_for: is_late,
+        });
     }
 
     /// The cause was unknown until now, so the calls must be accounted for afresh.
@@ -115,8 +129,9 @@ impl Coordinator {
             stop.settle(abort.clone());
             stop.take_owners().for_each(|caller| caller.abort(cx, abort.clone()));
             // A root that has called nobody forces nothing. But it may have been rolled back, and have committed before.
-            let has_force = aborting.force.is_some() || planted!("idle-abort-unforced");
-            self.announce(cx, shared, &abort, is_forced && has_force);
+            let is_guarded =
+                aborting.guard != Guard::CalledNobody || planted!("idle-abort-unforced");
+            self.announce(cx, shared, &abort, is_forced && is_guarded);
         }
         if is_forced && returns.are_in {
             self.state = State::Decided { is_logged: false };

@@ -22,7 +22,7 @@ use amalgam_wire::{Outcome, TxnId, Vote, local::Begun, record::Decided};
 
 use self::{aborting::Aborting, owner::Owner, timing::Timing};
 pub(crate) use self::{
-    aborting::{Release, Returns},
+    aborting::{Guard, Release, Returns},
     identity::RECEIPTS_SINCE,
     timing::Awaited,
 };

@@ -56,7 +56,7 @@ impl Participant {
         };
         match (vote, self.records.redo()) {
             (None, _) => {}
-            (Some(Basis::Memory), Some(redo)) => ballot.redo = redo.into(),
+            (Some(Basis::Memory | Basis::Waived), Some(redo)) => ballot.redo = redo.into(),
             (Some(_), _) => ballot.forced = self.members.last_records(cx.servers),
         }
         ballot
@@ -73,7 +73,7 @@ impl Participant {
         });
         match closed.filter(|closed| ballot.needs_outcome() || !closed.is_empty()) {
             Some(closed) => self.records.log_prepared(cx, self.txn, closed, Some(name)),
-            None if basis == Basis::Nothing => {}
+            None if matches!(basis, Basis::Nothing | Basis::Waived) => {}
             None => cx.log.pledge(ballot.digest),
         }
         ballot.settled =
