@@ -139,6 +139,10 @@ impl Inspector {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.under_way.is_empty() && self.askers.is_empty()
+    }
+
     /// Sends the questions whose turn has come.
     pub fn flush(&mut self, cx: &mut Context) {
         let over = self.under_way.extract_if(.., |_, (_, ends_at)| *ends_at <= cx.now);

@@ -314,7 +314,17 @@ impl Daemon {
             self.machine.wake_at(self.turn.now),
         ];
         let due = times.into_iter().flatten().fold(self.steward.wake_at(), Ord::min);
-        hurry |= self.clock.wake_by(due)? == Wait::Over;
-        self.turn.poller.wait(events, hurry.then_some(Duration::ZERO))
+        loop {
+            hurry |= self.clock.wake_by(due)? == Wait::Over;
+            self.turn.poller.wait(events, hurry.then_some(Duration::ZERO))?;
+            if hurry || events.iter().any(|it| Source::from(it.token()) != Source::Wake) {
+                return Ok(());
+            }
+            // An alarm that is no longer needed, or one of a force's two copies, is not worth a turn.
+            self.disk.collect(&mut self.turn.inputs)?;
+            if !self.turn.inputs.is_empty() || due <= self.clock.now() {
+                return Ok(());
+            }
+        }
     }
 }

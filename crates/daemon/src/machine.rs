@@ -51,6 +51,8 @@ pub(crate) struct Machine {
     /// None if this machine has no place for it.
     marker: Option<File>,
     stored: Option<Marker>,
+    /// Memory for the next.
+    next: Marker,
     generation: Option<Generation>,
     file: PathBuf,
     /// What that file holds, unless the host is a replacement.
@@ -90,6 +92,7 @@ impl Machine {
         Ok(Self {
             marker: marker.ok(),
             stored: None,
+            next: Marker::default(),
             generation,
             file,
             name,
@@ -103,12 +106,12 @@ impl Machine {
     pub fn store(&mut self, now: Time, replicas: &Replicas) -> Result<bool> {
         self.generation.as_ref().map_or(Ok(()), Generation::check)?;
         if let Some(file) = &self.marker {
-            let marker = replicas.marker();
-            if self.stored.as_ref() != Some(&marker) {
+            replicas.update_marker(&mut self.next);
+            if self.stored.as_ref() != Some(&self.next) {
                 let count = self.generation.as_ref().map(|it| it.count);
-                let bytes = [encode(&marker), encode_generation(count)].concat();
+                let bytes = [encode(&self.next), encode_generation(count)].concat();
                 file.write_all_at(&bytes, 0).context("cannot write the marker")?;
-                self.stored = Some(marker);
+                std::mem::swap(self.stored.get_or_insert_default(), &mut self.next);
             }
         }
         self.changing.take_if(|it| it.is_done()).map_or(Ok(()), Chore::finish)?;
@@ -291,6 +294,7 @@ mod tests {
         let mut machine = Machine {
             marker: None,
             stored: None,
+            next: Marker::default(),
             generation: None,
             file: file.clone(),
             name: "dock".into(),

@@ -100,7 +100,7 @@ impl Quarantine {
         if !inputs.iter().all(is_plain) {
             mem::take(inputs).into_iter().for_each(|it| inputs.extend(self.screen(now, it)));
         }
-        while !self.release(inputs) {
+        while !self.held.is_empty() && !self.release(inputs) {
             let is_wide_start =
                 self.is_current_until.is_none() && relays::is_wide(cluster.hosts.len() as u32);
             let retry = if is_wide_start { RETRY_AT_A_WIDE_START } else { RETRY };

@@ -314,6 +314,9 @@ pub struct Config {
     /// The least time from the start of one fsync to the start of the next, since each costs as
     /// much CPU as a packet. While fsyncs meet a queue, the log waits up to nine times as long.
     pub force_pace: Duration,
+    /// A turn passes over the parts that say that they are idle. Only the simulator turns this off, to show that those
+    /// would have done nothing. See `journal/cheaper-turns.md`.
+    pub skips_idle_parts: bool,
     /// A server is asked to checkpoint when its records have doubled, and grown by this much.
     pub checkpoint_bytes: u64,
     /// Standbys import a service's records ahead of time from this size on. That writes them once more for each
@@ -362,6 +365,7 @@ impl Config {
             restart_segments: 8,
             scrub_interval: Duration::from_secs(6 * 3600),
             force_pace: Duration::from_micros(250),
+            skips_idle_parts: true,
             checkpoint_bytes: 256 << 10,
             follow_bytes: 1 << 20,
             patience: Duration::from_secs(1),

@@ -137,8 +137,16 @@ fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     (mix, dice)
 }
 
-fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
-    let draw = || draw_mix(seed, hosts);
+fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
+    run_drawn(steps_max, seed, || draw_mix(seed, hosts), tracer)
+}
+
+fn run_drawn(
+    steps_max: u64,
+    seed: u64,
+    draw: impl Fn() -> (Mix, Dice),
+    mut tracer: Option<Tracer>,
+) -> Report {
     let (mix, dice) = draw();
     if let Some(tracer) = &mut tracer {
         tracer(format_args!("seed {seed}: {mix:?}"));
@@ -497,6 +505,29 @@ mod tests {
             assert_eq!(config.placement.guardians(0).len(), 5);
             let default = amalgam_core::Config::new(0, config.placement.clone());
             assert_eq!(format!("{config:?}"), format!("{default:?}"));
+        }
+    }
+
+    /// An output that comes a turn later, or a timer that is set a turn later, changes all the rest of a run.
+    #[test]
+    fn a_turn_that_skips_idle_parts_does_all_that_a_whole_turn_does() {
+        let kinds = [0, DEFAULTS, FAILOVER, REVERT, REVERT | AMNESIA, UNTUNED | LAST_CALLS];
+        for seed in (0..36).zip(kinds.into_iter().cycle()).map(|(seed, kind)| seed | kind) {
+            let [quick, whole] = [true, false].map(|skips_idle_parts| {
+                let draw = || {
+                    let (mut mix, dice) = draw_mix(seed, None);
+                    mix.config.skips_idle_parts = skips_idle_parts;
+                    (mix, dice)
+                };
+                let (lines, trace) = std::sync::mpsc::channel();
+                let tracer: Tracer = Box::new(move |line| _ = lines.send(line.to_string()));
+                let report = run_drawn(STEPS_MAX, seed, draw, Some(tracer));
+                // The first line shows the settings.
+                (Vec::from_iter(trace.try_iter().skip(1)), report)
+            });
+            let difference = quick.0.iter().zip(&whole.0).find(|(quick, whole)| quick != whole);
+            assert_eq!(difference, None, "seed {seed}: some `is_idle` overlooks work");
+            assert_eq!(quick.1, whole.1, "seed {seed}");
         }
     }
 

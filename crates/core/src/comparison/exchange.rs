@@ -29,6 +29,10 @@ impl Exchange {
         self.unanswered.remove(&host);
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.unanswered.is_empty() && self.batches.wake_at().is_none()
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
         self.batches.wake_at()
     }

@@ -239,6 +239,13 @@ impl Comparison {
         true
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.suspected.is_empty()
+            && self.accepting.is_none()
+            && self.roll_call.is_idle()
+            && self.exchange.is_idle()
+    }
+
     pub fn flush(cx: &mut Context) {
         cx.comparison.prove_losses(&mut cx.replicas, &mut cx.out);
         exchange::flush(cx);

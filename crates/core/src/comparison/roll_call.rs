@@ -200,6 +200,10 @@ impl RollCall {
         mem::take(&mut self.returned)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.rounds.is_none() && self.returned.is_empty()
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
         self.rounds.as_ref().map(|it| it.ask_at)
     }

@@ -50,6 +50,11 @@ impl Context {
         TxnContext::new(self)
     }
 
+    /// Whether this turn flushes a part. See [`crate::Host::flush`].
+    pub fn runs(&self, is_idle: bool) -> bool {
+        !is_idle || !self.config.skips_idle_parts
+    }
+
     /// Sends to any host, this one included.
     pub fn send(&mut self, to: HostId, message: impl Into<Message>) {
         self.for_txns().send(to, message);

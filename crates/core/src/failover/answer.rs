@@ -80,6 +80,10 @@ impl Answers {
         self.0.insert(key, Pending { claim, from, heard_at: cx.now, stage });
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn flush(
         &mut self,
         cx: &mut Context,

@@ -191,6 +191,10 @@ impl Failover {
         self.answers.flush(cx, txns.table(), &mut self.candidates);
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.candidates.is_empty() && self.answers.is_idle()
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
         self.candidates.values().filter_map(Candidate::wake_at).min()
     }

@@ -194,6 +194,10 @@ impl Routes {
         self.released.pop_front()
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.routes.is_empty() && self.listeners.is_empty()
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
         let waiting = self.routes.values().filter(|route| !route.waiting.is_empty());
         waiting.filter_map(|route| Some(route.asked_at? + REPEAT)).min()

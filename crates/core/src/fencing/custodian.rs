@@ -127,7 +127,7 @@ impl Custodian {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, relay: &mut Relay) {
+    fn answer_fences(&mut self, cx: &mut Context, relay: &mut Relay) {
         self.leaderless.retain(|_, (.., at)| cx.now.since(*at) < LEADERLESS_TIME_MAX);
         let led = self.leaderless.extract_if(.., |&[birth, ..], _| cx.replicas.leads(birth));
         for (_, (from, fence, _)) in Vec::from_iter(led) {
@@ -150,6 +150,12 @@ impl Custodian {
             }
             is_done == Some(false)
         });
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, relay: &mut Relay) {
+        if cx.runs(self.leaderless.is_empty() && self.postponed.is_empty()) {
+            self.answer_fences(cx, relay);
+        }
         if self.look_at.take_if(|at| *at <= cx.now).is_some() {
             self.ask_the_quiet(cx);
         }

@@ -66,7 +66,9 @@ impl Relay {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        self.batches.take_due(cx.now).into_iter().for_each(|(to, it)| cx.send(to, it.0));
+        if self.batches.wake_at().is_some() {
+            self.batches.take_due(cx.now).into_iter().for_each(|(to, it)| cx.send(to, it.0));
+        }
     }
 
     pub fn wake_at(&self) -> Option<Time> {

@@ -248,6 +248,10 @@ impl Host {
     }
 
     /// Fires timers, and sends and writes what this turn has gathered.
+    ///
+    /// Most turns concern few parts, so one whose `is_idle` says so is passed over. That is read off the part's state,
+    /// so there is no flag to set, and a part without such a method runs in every turn. An idle part's flush must do
+    /// nothing. The simulator checks that: a seed must give the same trace with and without [`Config::skips_idle_parts`].
     pub fn flush(&mut self, now: Time) {
         self.cx.now = now;
         self.cx.replicas.expect_answers_in(self.cx.peers.answer_time());
@@ -256,19 +260,25 @@ impl Host {
             self.compare();
             self.lost_terms.flush(&mut self.cx, self.txns.table());
             self.flush_admission();
-            self.answer_inspectors();
+            if self.cx.runs(self.inspector.is_idle()) {
+                self.answer_inspectors();
+            }
             let Self { cx, txns, fencing, failover, transfers, streams, detector, .. } = self;
             detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
             detector.set_strained(cx.strain.is_high());
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
             fencing.flush(cx, txns);
-            failover.flush(cx, txns);
-            for (server, is_imported) in transfers.flush(cx, fencing, failover.wanted(cx)) {
-                failover.handle_transferred(cx, &server, is_imported);
+            if cx.runs(failover.is_idle() && transfers.is_idle() && fencing.collected.is_empty()) {
+                failover.flush(cx, txns);
+                for (server, is_imported) in transfers.flush(cx, fencing, failover.wanted(cx)) {
+                    failover.handle_transferred(cx, &server, is_imported);
+                }
             }
             txns.flush(&mut cx.for_txns());
             streams.flush(cx, txns.table());
-            self.routes.flush(cx, txns, failover);
+            if cx.runs(self.routes.is_idle()) {
+                self.routes.flush(cx, txns, failover);
+            }
             cx.replicas.set_stopping(txns.intake() == Intake::Nothing);
             cx.replicas.flush(now, &mut cx.out);
             if !self.settle() {

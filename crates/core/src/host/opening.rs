@@ -18,7 +18,9 @@ impl Host {
     }
 
     pub(super) fn compare(&mut self) {
-        Comparison::flush(&mut self.cx);
+        if self.cx.runs(self.cx.comparison.is_idle()) {
+            Comparison::flush(&mut self.cx);
+        }
         self.heed_comparison();
     }
 

@@ -41,6 +41,8 @@ pub struct Ring {
     opened: Receiver<(Lane, io::Result<Tail>)>,
     /// By offset and lane. Never dropped, since the kernel would then write freed memory over good frames.
     under_way: ManuallyDrop<FxHashMap<u64, (Force, Pages)>>,
+    /// The answers for copies that are durable, each with the key of the other. One alone changes nothing.
+    half_done: Vec<(u64, DiskReply)>,
 }
 
 /// Which of a force's two copies a write is.
@@ -103,8 +105,8 @@ impl Ring {
                 }
             }
         })?;
-        let (tails, waiting, under_way) = Default::default();
-        Ok(Self { ring, tails, waiting, to_open, opened, under_way })
+        let (tails, waiting, under_way, half_done) = Default::default();
+        Ok(Self { ring, tails, waiting, to_open, opened, under_way, half_done })
     }
 
     pub fn submit(&mut self, lane: Lane, force: Force) -> io::Result<()> {
@@ -150,14 +152,25 @@ impl Ring {
     }
 
     pub fn poll_reply(&mut self) -> Option<DiskReply> {
-        let answer = self.ring.completion().next()?;
-        let (force, mut pages) = self.under_way.remove(&answer.user_data()).expect("it was asked");
-        Some(force.reply(match answer.result() {
-            errno @ ..0 => Err(io::Error::from_raw_os_error(-errno)),
-            written if written as usize == pages.bytes().len() => Ok(()),
-            // A write ends early if the disk fills meanwhile. If it was another cause, the retry shows it.
-            _ => Err(ErrorKind::StorageFull.into()),
-        }))
+        loop {
+            let whole = self.half_done.iter().position(|it| !self.under_way.contains_key(&it.0));
+            if let Some(at) = whole {
+                return Some(self.half_done.swap_remove(at).1);
+            }
+            let answer = self.ring.completion().next()?;
+            let key = answer.user_data();
+            let (force, mut pages) = self.under_way.remove(&key).expect("it was asked");
+            let result = match answer.result() {
+                errno @ ..0 => Err(io::Error::from_raw_os_error(-errno)),
+                written if written as usize == pages.bytes().len() => Ok(()),
+                // A write ends early if the disk fills meanwhile. If it was another cause, the retry shows it.
+                _ => Err(ErrorKind::StorageFull.into()),
+            };
+            if result.is_err() || !self.under_way.contains_key(&(key ^ 1)) {
+                return Some(force.reply(result));
+            }
+            self.half_done.push((key ^ 1, force.reply(result)));
+        }
     }
 }
 

@@ -170,16 +170,28 @@ impl Replicas {
 
     /// What the driver must store before it carries out this turn's outputs.
     pub fn marker(&self) -> Marker {
+        let mut marker = Marker::default();
+        self.update_marker(&mut marker);
+        marker
+    }
+
+    /// The same, in the memory of an earlier one.
+    pub fn update_marker(&self, marker: &mut Marker) {
         if let Some(recalled) = &self.put_off {
-            return recalled.marker.clone().unwrap_or_default();
+            *marker = recalled.marker.clone().unwrap_or_default();
+            return;
         }
+        let Marker { segment, offset, behind, current, former } = marker;
         let disk = &self.shared.disk;
-        let Location { segment, offset, .. } = disk.durable_end();
-        let current =
-            Vec::from_iter(marks_of(&self.groups, disk).filter(|_| !self.is_superseded()));
+        Location { segment: *segment, offset: *offset, .. } = disk.durable_end();
+        current.clear();
+        if !self.is_superseded() {
+            current.extend(marks_of(&self.groups, disk));
+        }
         let is_former = |mark: &&Mark| current.iter().all(|it| it.group != mark.group);
-        let former = self.marked.marks.iter().filter(is_former).copied().collect();
-        Marker { segment, offset, behind: self.was_behind && current.is_empty(), current, former }
+        former.clear();
+        former.extend(self.marked.marks.iter().filter(is_former));
+        *behind = self.was_behind && current.is_empty();
     }
 
     /// To be called at the end of every turn.

@@ -197,6 +197,7 @@ impl Replicas {
                 handed_over: reopened,
                 events: VecDeque::new(),
                 answer_time: Duration::ZERO,
+                skips_idle_parts: config.skips_idle_parts,
             },
         })
     }
@@ -378,8 +379,10 @@ impl Replicas {
     }
 
     fn flush_replicas(&mut self, now: Time, out: &mut Outbox) {
-        self.dismiss_learners(now, out);
-        self.drop_needless_copies();
+        if self.groups.iter().any(Group::is_learner) || !self.shared.skips_idle_parts {
+            self.dismiss_learners(now, out);
+            self.drop_needless_copies();
+        }
         self.outbid_rivals(now, out);
         if self.groups[OWN].run.is_upgraded && !self.is_replacement() {
             self.groups[OWN].end_upgrade(&mut self.shared.turn(now, out));

@@ -149,7 +149,11 @@ impl Replicas {
     /// Acts on the handovers that replicas here have found committed, on rosters from the disk, and on
     /// replicas that have found their logs overruled.
     pub(super) fn follow_rosters(&mut self, now: Time, out: &mut Outbox) {
-        if self.put_off.is_some() {
+        let is_idle = self.refounded.is_empty()
+            && self.shared.handed_over.is_empty()
+            && self.unchecked.is_empty()
+            && self.groups.iter().all(|group| group.condition == Condition::Sound);
+        if self.put_off.is_some() || is_idle && self.shared.skips_idle_parts {
             return;
         }
         let Self { refounded, shared: Shared { disk, handed_over, .. }, .. } = self;

@@ -16,6 +16,7 @@ pub(super) struct Shared {
     pub directory: Directory,
     pub handed_over: Vec<Roster>,
     pub answer_time: Duration,
+    pub skips_idle_parts: bool,
 }
 
 /// All that a part needs of the world to handle one input.
@@ -23,6 +24,7 @@ pub(super) struct Turn<'a> {
     pub now: Time,
     /// Nobody is asked again, or given up, faster than hosts are answering.
     pub answer_time: Duration,
+    pub skips_idle_parts: bool,
     pub disk: &'a mut Disk,
     pub rng: &'a mut SmallRng,
     pub events: &'a mut VecDeque<Event>,
@@ -34,7 +36,8 @@ pub(super) struct Turn<'a> {
 
 impl Shared {
     pub fn turn<'a>(&'a mut self, now: Time, out: &'a mut Outbox) -> Turn<'a> {
-        let Self { disk, rng, events, directory, handed_over, answer_time } = self;
-        Turn { now, answer_time: *answer_time, disk, rng, events, directory, handed_over, out }
+        let Self { answer_time, skips_idle_parts, .. } = *self;
+        let Self { disk, rng, events, directory, handed_over, .. } = self;
+        Turn { now, answer_time, skips_idle_parts, disk, rng, events, directory, handed_over, out }
     }
 }

@@ -163,6 +163,10 @@ impl Transfers {
         done
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.transfers.is_empty() && self.source.is_idle()
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
         let times = self.transfers.values().filter_map(|it| match &it.stage {
             &Stage::Asking { ask_at, .. } => Some(ask_at),

@@ -96,6 +96,10 @@ impl Source {
         cx.send(asker, CopyPage { read, records });
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.postponed.is_empty()
+    }
+
     pub fn flush(&mut self, cx: &mut Context) {
         self.postponed.retain(|&(asker, _), (question, lead)| {
             let leads = match *lead {

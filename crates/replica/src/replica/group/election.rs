@@ -225,6 +225,16 @@ impl Group {
         }
     }
 
+    /// Whether [`Self::tick_election`] would do nothing, for a replica that votes.
+    pub(super) fn is_election_idle(&self, turn: &Turn) -> bool {
+        let Election { doubt, remind_at, answer_time, ward_term, .. } = &self.election;
+        let follows_the_ward = self.seat != WARD && *ward_term >= self.node.term();
+        doubt.is_none()
+            && remind_at.is_none()
+            && *answer_time == turn.answer_time
+            && (self.is_leader() || follows_the_ward)
+    }
+
     pub(super) fn election_wake_at(&self) -> Option<Time> {
         let probe_at = self.election.doubt.as_ref().map(|doubt| doubt.probe_at);
         probe_at.into_iter().chain(self.campaign_at()).chain(self.election.remind_at).min()

@@ -130,7 +130,8 @@ impl Group {
             || self.others().map(|seat| leader.followers[seat].round).chain([leader.round]);
         let is_confirmed =
             |&round: &u64| rounds().filter(|&other| other >= round).count() >= self.quorums.commit;
-        rounds().filter(is_confirmed).max().unwrap_or(0)
+        let latest = Some(leader.round).filter(is_confirmed);
+        latest.or_else(|| rounds().filter(is_confirmed).max()).unwrap_or(0)
     }
 
     fn asked(&self) -> Progress {

@@ -308,22 +308,43 @@ impl Group {
         if self.is_halted() {
             return;
         }
-        self.tick_backfill(turn);
-        if self.is_learner() {
-            return self.tick_pull(turn);
+        if !(turn.skips_idle_parts && self.is_steady(turn)) {
+            self.tick_backfill(turn);
+            if self.is_learner() {
+                return self.tick_pull(turn);
+            }
+            self.tick_mending(turn);
+            self.tick_recovery(turn);
+            self.tick_rival(turn);
+            self.tick_pull(turn);
+            self.ask_for_shed_entries(turn);
+            self.tick_election(turn);
+            self.tick_sounding(turn);
+            self.tick_mover(turn);
+            self.copying.kept.retain(|_, kept| turn.now < kept.expires_at);
         }
-        self.tick_mending(turn);
-        self.tick_recovery(turn);
-        self.tick_rival(turn);
-        self.tick_pull(turn);
-        self.ask_for_shed_entries(turn);
-        self.tick_election(turn);
-        self.tick_sounding(turn);
-        self.tick_mover(turn);
-        self.tick_leader(turn);
-        self.tick_thrift(turn);
-        self.copying.kept.retain(|_, kept| turn.now < kept.expires_at);
+        if self.is_leader() {
+            self.tick_leader(turn);
+            self.tick_thrift(turn);
+        }
         self.assert_invariants();
+    }
+
+    /// It only leads or follows, and none of the protocols around Raft has anything to do. That is the usual state.
+    fn is_steady(&self, turn: &Turn) -> bool {
+        self.role.votes()
+            && self.run.is_up_to_date
+            && self.backfill.is_none()
+            && !self.store.lacks_records()
+            && self.store.promises.salvage.is_none()
+            && self.rival_heard_at().is_none()
+            && self.copying.pull.is_none()
+            && self.copying.kept.is_empty()
+            && self.shed_from.is_none()
+            && self.is_election_idle(turn)
+            && self.sounding.is_none()
+            && self.moving().is_none()
+            && self.look_at().is_some_and(|at| turn.now < at)
     }
 
     /// A replica that broke one of these could lose a commit, so it had better stop its host.
