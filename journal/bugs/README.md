@@ -13,7 +13,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that is cut off during its roll call stops without need if its guardians change members meanwhile](comparing-host-that-misses-a-move-stops.md) | open |
 |  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
-|  | [With four replicas, the log of a dead host replaces no guardian that dies later](dead-ward-and-dead-guardian.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [A service whose disk is full is restarted at doubling intervals for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
@@ -31,15 +30,12 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
 | S5 | [Hostile servers of several users can delay the breaking of a deadlock among their own callers, if an honest server has very many waits in it, or the hosts are overloaded](liars-of-many-users-can-shield-a-cycle.md) | open |
-|  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | open |
 |  | [A stall at hot keys can turn away owners that do not retry, if its backlog lasts for over a second, or if the keys are PostgreSQL's](long-stall-turns-owners-away.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
-|  | [A move goes ahead although the new member has just lost its disk](newcomer-without-its-copy.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | open |
 |  | [A lock serves waiters that are older than the head of its queue in order of arrival, so the oldest can come last](older-waiter-is-served-after-a-younger.md) | open |
-|  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
@@ -47,13 +43,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
 |  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | open |
 |  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
-|  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | open |
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
-|  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | open |
-|  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
-|  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
 |  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
 | H21 | [A deadlock through a host whose answers are over 700 ms later than the others' can stand for over 3 s](slow-hosts-delay-their-cycles.md) | open |
@@ -62,17 +54,13 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it](small-fleet-recovers-slowly-from-a-full-network.md) | open |
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
 |  | [Wiping a survivor just after `fleet reopen` can stall the group](survivor-wiped-in-the-next-epoch.md) | open |
-|  | [A group of five decides nothing while two of its hosts are down](three-of-five-replicas-wait.md) | open |
 |  | [A disk that suddenly has no more room can keep its host closed, if the log's ledgers are larger than its spares](trim-was-skipped-or-too-short.md) | open |
-|  | [A sound log counts as lost if you put it back after starting the daemon on an old copy](true-log-after-a-backup.md) | open |
-|  | [Two bad disks and a power loss can stall a group of four although all its hosts are back](two-bad-disks-beside-a-laggard.md) | open |
-|  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | open |
 |  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | open |
-|  | [A group of four whose machines reboot stays closed while half of the fleet is down](whole-group-waits-for-the-fleet.md) | open |
 |  | [After a slow spell, the backlog of the hottest keys can last for tens of seconds](wide-fleet-jams-on-slow-machines.md) | open |
 |  | [400 daemons that share four cores need 10 to 19 s to open after a reboot of all](wide-reboot-on-few-cores.md) | open |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | open |
 |  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | bound |
+|  | [With four replicas, the log of a dead host replaces no guardian that dies later](dead-ward-and-dead-guardian.md) | bound |
 |  | [Backups of a much smaller fleet can serve old state](epoch-revived-without-a-census.md) | bound |
 |  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better](false-word-loses-commits.md) | bound |
 |  | [A host that is silent for a second, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | bound |
@@ -80,17 +68,29 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Through a Java pool, a row outlives its abort if another client makes its MariaDB table without XA during that branch](java-engine-check-misses-some-tables.md) | bound |
 |  | [A resource that a Java program registers unchecked can lose a commit without being refused](java-enlisted-resource-is-not-watched.md) | bound |
 |  | [A Java pool serves a table that another client has refilled, or restored alone in MariaDB](java-refilled-table-goes-unnoticed.md) | bound |
+|  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | bound |
 |  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | bound |
+|  | [A move goes ahead although the new member has just lost its disk](newcomer-without-its-copy.md) | bound |
 |  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | bound |
 |  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | bound |
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | bound |
+|  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | bound |
 |  | [Through the PostgreSQL proxy, an undeclared setting that only hidden SQL sets and reads ends with its transaction](postgres-hidden-setting-is-not-declared.md) | bound |
 |  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | bound |
 |  | [Reads that you choose to leave unlocked, in PostgreSQL or Java, can see half of a transaction](postgres-unlocked-read-sees-half-a-commit.md) | bound |
+|  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | bound |
+|  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | bound |
+|  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | bound |
+|  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | bound |
 |  | [A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort](shared-helper-writes-after-an-abort.md) | bound |
 |  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | bound |
 | S4 | [A host that has missed several removals believes the removed keys](stale-host-believes-removed-keys.md) | bound |
 | G5 | [Three bad disks of four can lose a commit unnoticed](three-bad-disks-across-reboots.md) | bound |
+|  | [A group of five decides nothing while two of its hosts are down](three-of-five-replicas-wait.md) | bound |
+|  | [A sound log counts as lost if you put it back after starting the daemon on an old copy](true-log-after-a-backup.md) | bound |
+|  | [Two bad disks and a power loss can stall a group of four although all its hosts are back](two-bad-disks-beside-a-laggard.md) | bound |
+|  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | bound |
+|  | [A group of four whose machines reboot stays closed while half of the fleet is down](whole-group-waits-for-the-fleet.md) | bound |
 | S5 | [A server that lied about its own callers could keep their cycle at other servers standing](a-called-server-can-shield-a-cycle.md) | fixed |
 |  | [A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice.](abandoned-body-commits-twice.md) | fixed |
 |  | [`retire` after an interrupted restore left the name dead](abandoned-restore-blocks-its-name.md) | fixed |

@@ -1,12 +1,9 @@
 ---
-state: open
-kind: stall
-note: >
-  It then has no majority until one of the two is back, or an operator reopens it. So replace or remove dead hosts.
+state: bound
 ---
 # With four replicas, the log of a dead host replaces no guardian that dies later
 
-New. Fixed for six replicas, but not for four.
+Fixed for six replicas, but not for four.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

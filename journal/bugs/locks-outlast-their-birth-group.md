@@ -1,6 +1,5 @@
 ---
-state: open
-kind: stall
+state: bound
 ---
 # A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority
 

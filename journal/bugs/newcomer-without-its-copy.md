@@ -1,12 +1,8 @@
 ---
-state: open
-kind: stall
-note: >
-  In a group of four with a dead member, or one of three, one more lost disk stalls it until that member is back or the last resort is taken.
+state: bound
 ---
 # A move goes ahead although the new member has just lost its disk
 
-New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

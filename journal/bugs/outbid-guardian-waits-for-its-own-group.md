@@ -1,12 +1,8 @@
 ---
-state: open
-kind: stall
-note: >
-  It stays out while its host's own group has no majority, or until `amalgam fleet vouch --old-machines-are-off`.
+state: bound
 ---
 # A replica may not rejoin after a second instance of its host has briefly run
 
-New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

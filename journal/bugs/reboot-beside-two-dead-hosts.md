@@ -1,12 +1,8 @@
 ---
-state: open
-kind: stall
-note: >
-  The wait ends when one of them is back, or with `amalgam fleet vouch --no-disk-was-restored`.
+state: bound
 ---
 # With six replicas, a reboot beside two dead hosts stalls the group
 
-New.
 It is the known price of [recovery by counting](../replicas-by-counting.md).
 
 ## How it showed

@@ -1,12 +1,8 @@
 ---
-state: open
-kind: stall
-note: >
-  That takes two guardians on each of the machine's two histories, and a reboot of the fifth. The same command ends the wait.
+state: bound
 ---
 # With six replicas, a VM rollback beside a reboot can stall the group
 
-New.
 Found by the simulator, in 2 of 9,000 seeds with a rollback. It is the price of [a rule that prevents a loss](../replicas-by-counting.md#forks).
 
 ## How it showed

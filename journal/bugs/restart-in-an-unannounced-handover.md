@@ -1,12 +1,8 @@
 ---
-state: open
-kind: stall
-note: >
-  The leader dies between committing the change and announcing it, and another member reboots within about two seconds. The group waits for that leader, or for `vouch`.
+state: bound
 ---
 # With four replicas, a reboot just after a change of members can stall the group
 
-New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,12 +1,8 @@
 ---
-state: open
-kind: stall
-note: >
-  Nor does one of seven without three. Four or six replicas are not affected.
+state: bound
 ---
 # A group of five decides nothing while two of its hosts are down
 
-New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,12 +1,8 @@
 ---
-state: open
-kind: stall
-note: >
-  On three hosts of a group that leaves only the last resort. Delete the [markers](../../docs/reference.md#a-hosts-directory) before you go back to the sound logs.
+state: bound
 ---
 # A sound log counts as lost if you put it back after starting the daemon on an old copy
 
-New.
 
 Found by an independent tester of operations, on real processes.
 

@@ -1,12 +1,8 @@
 ---
-state: open
-kind: stall
-note: >
-  The third replica has rebooted and lacks the last commits. Name its host in `amalgam fleet vouch --no-disk-was-restored --on N`.
+state: bound
 ---
 # Two bad disks and a power loss can stall a group of four although all its hosts are back
 
-New.
 Found by an independent check.
 
 ## How it showed

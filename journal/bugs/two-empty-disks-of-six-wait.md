@@ -1,6 +1,5 @@
 ---
-state: open
-kind: stall
+state: bound
 ---
 # After a power loss, five of six replicas wait for the operator if two of them have empty disks
 

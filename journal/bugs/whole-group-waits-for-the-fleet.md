@@ -1,12 +1,8 @@
 ---
-state: open
-kind: stall
-note: >
-  That takes two reboots, or one beside a dead replica, even after SIGTERM. A fleet of odd size needs one host more than a majority. In a fleet of over twelve, seven of twelve fixed hosts must answer. The wait ends when more hosts answer, or with the same command.
+state: bound
 ---
 # A group of four whose machines reboot stays closed while half of the fleet is down
 
-New.
 Found by an independent check.
 
 ## How it showed
