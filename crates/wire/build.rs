@@ -39,6 +39,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".amalgam.inspect.Inspected.report")
         .boxed(".amalgam.inspect.Answered.report")
         .boxed(".amalgam.peer.Call.trace")
+        .boxed(".amalgam.local.Begin.plan")
         .skip_debug([".amalgam.txn.TxnId"])
         .type_attribute(".amalgam.txn.TxnId", ordered)
         .type_attribute(".amalgam.txn.Stamp", ordered)

@@ -98,7 +98,7 @@ impl Inspector {
     }
 
     fn process(&self, session: Option<SessionId>) -> Option<Process> {
-        self.processes.get(&session?).copied()
+        self.processes.get(&session?.connection()).copied()
     }
 
     pub fn ask(&mut self, cx: &mut Context, session: SessionId, inspect: Inspect) {

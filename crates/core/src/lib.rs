@@ -17,6 +17,7 @@ mod news;
 mod observer;
 mod overload;
 mod peers;
+mod plans;
 pub mod relays;
 mod servers;
 mod stopping;

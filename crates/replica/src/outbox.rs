@@ -65,6 +65,8 @@ pub enum Fatal {
 #[derive(Debug, Default)]
 pub struct Outbox {
     outputs: VecDeque<Output>,
+    /// The notices to [planners](SessionId::planner), which never leave the host.
+    for_planners: VecDeque<Notice>,
     /// What the driver had left after the last turn, and what has been reserved in this one.
     unread_bytes: FxHashMap<Recipient, usize>,
     counters: FxHashMap<&'static str, u64>,
@@ -85,6 +87,9 @@ impl Outbox {
     /// Queues a notice.
     pub fn notify(&mut self, session: SessionId, notice: impl Into<Notice>) {
         let mut notice = notice.into();
+        if session.is_planner() {
+            return self.for_planners.push_back(notice);
+        }
         if let Notice::Finished(Finished { abort: Some(abort), .. })
         | Notice::Returned(Returned {
             result: CallResult { answer: Some(Answer::Aborted(abort)), .. },
@@ -153,6 +158,11 @@ impl Outbox {
             self.unread_bytes.clear();
         }
         self.outputs.pop_front()
+    }
+
+    /// Takes the oldest notice to a planner.
+    pub fn poll_for_planner(&mut self) -> Option<Notice> {
+        self.for_planners.pop_front()
     }
 
     /// After it has taken all outputs, the driver says for whom it still holds some. Everybody else

@@ -33,8 +33,8 @@ pub mod store;
 mod token;
 
 pub use amalgam_wire::{
-    Abort, HostId, Lsn, NEVER_BEGUN, Outcome, PAYLOAD_BYTES_MAX, Predecessor, Reason, Style, TxnId,
-    Vote, Wait,
+    Abort, HostId, Lsn, NEVER_BEGUN, Outcome, PAYLOAD_BYTES_MAX, PLAN_BYTES_MAX, PLAN_CALLS_MAX,
+    Predecessor, Reason, Style, TxnId, Vote, Wait,
     local::{LogRecord, Status},
     plain_name,
 };
@@ -44,7 +44,10 @@ pub use self::{
     block::joined,
     caller::Caller,
     error::{Error, Result},
-    owner::{DAEMON_WAIT_MAX, Effect, Host, Once, RETRIES_QUEUED_MAX, Transaction},
+    owner::{
+        BegunPlan, Committed, DAEMON_WAIT_MAX, Effect, Host, Once, Plan, RETRIES_QUEUED_MAX,
+        Transaction,
+    },
     server::Door,
     token::{DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER},
 };

@@ -7,7 +7,7 @@ use crate::{Abort, Answer, CallResult, HostId, Reason};
 impl Abort {
     /// An abort with no cycle attached.
     pub fn new(reason: Reason, detail: impl Into<String>) -> Self {
-        Self { reason: reason.into(), detail: detail.into(), cycle: Vec::new(), lost_host: None }
+        Self { reason: reason.into(), detail: detail.into(), ..Self::default() }
     }
 
     /// A failure for want of a host, or of one of its services.
@@ -33,7 +33,11 @@ impl Reason {
 
 impl fmt::Display for Abort {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "aborted ({}): ", self.reason().word())?;
+        write!(f, "aborted ({})", self.reason().word())?;
+        match self.plan_call {
+            Some(call) => write!(f, " at call {call} of its plan: ")?,
+            None => write!(f, ": ")?,
+        }
         // A server chooses the text, which must not begin a line of its own or steer a terminal.
         self.detail.chars().try_for_each(|it| match it.is_control() {
             true => write!(f, "{}", it.escape_default()),

@@ -7,7 +7,7 @@
 
 use crate::{
     Abort, Answer, Reason,
-    local::{Attach, Follow, Quit, Redeem, Refused, Request, Seize, TakeOver},
+    local::{Attach, Follow, Plan, Quit, Redeem, Refused, Request, Seize, TakeOver},
 };
 
 /// The most that one call, reply or log record may carry.
@@ -20,17 +20,25 @@ pub const KEY_BYTES_MAX: usize = 256;
 pub const TEXT_BYTES_MAX: usize = 4096;
 /// How much of a cycle an abort shows.
 pub const CYCLE_WAITS_MAX: usize = 4096;
+/// The most calls in a plan. A [label](crate::flows::Label::of_plan) has a byte for their places.
+pub const PLAN_CALLS_MAX: usize = 256;
+/// The most that all of a plan's calls may carry, and all of its replies.
+pub const PLAN_BYTES_MAX: usize = 2 << 20;
+/// The longest idempotency key.
+pub const IDEMPOTENCY_KEY_BYTES_MAX: usize = 1024;
+const FINGERPRINT_BYTES: usize = 32;
+const NAME: &str = "a server's name";
 const TOKEN_BYTES_MAX: usize = 256;
 
 impl Request {
     /// Cuts short what may be cut, and refuses a request that is still too long. A refusal with tag
     /// 0 is for a request that has no answer, and so closes the connection.
     pub fn bound(&mut self) -> Result<(), Refused> {
-        const NAME: &str = "a server's name";
         match self {
             Self::Begin(begin) => {
                 begin.label.iter_mut().for_each(|it| cut(it, NAME_BYTES_MAX));
                 begin.traceparent.iter_mut().for_each(|it| cut(it, NAME_BYTES_MAX));
+                begin.plan.iter().try_for_each(|plan| plan.check(begin.tag))?;
             }
             Self::Call(call) => {
                 check(call.tag, NAME, call.service.len(), NAME_BYTES_MAX)?;
@@ -76,6 +84,31 @@ impl Request {
             | Self::Reload(_) => {}
         }
         Ok(())
+    }
+}
+
+impl Plan {
+    /// What its calls carry in all.
+    pub fn payload_bytes(&self) -> usize {
+        self.calls.iter().map(|call| call.payload.len()).sum()
+    }
+
+    /// Refuses a plan that is beyond a limit, for the request with this tag.
+    pub fn check(&self, tag: u64) -> Result<(), Refused> {
+        if self.calls.len() > PLAN_CALLS_MAX {
+            let why = format!("a plan has at most {PLAN_CALLS_MAX} calls: use `transact` for more");
+            return Err(Refused { tag, why });
+        }
+        for call in &self.calls {
+            check(tag, NAME, call.service.len(), NAME_BYTES_MAX)?;
+            check(tag, "a call", call.payload.len(), PAYLOAD_BYTES_MAX)?;
+        }
+        if let Some(key) = &self.key {
+            check(tag, NAME, key.store.len(), NAME_BYTES_MAX)?;
+            check(tag, "an idempotency key", key.key.len(), IDEMPOTENCY_KEY_BYTES_MAX)?;
+            check(tag, "a fingerprint", key.fingerprint().len(), FINGERPRINT_BYTES)?;
+        }
+        check(tag, "a plan, in all its calls,", self.payload_bytes(), PLAN_BYTES_MAX)
     }
 }
 

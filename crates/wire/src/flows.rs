@@ -10,6 +10,9 @@ pub const TASKS_MAX: usize = 32;
 /// The top 16 bits of a label. Its lowest bit is 0, which that of 0.3.0's numbers for tasks never is.
 const TAG: u64 = 0xf10e;
 
+/// The batches of plans have the numbers from here on, which no other owner reaches.
+const PLAN_BATCH: u32 = u32::MAX - crate::PLAN_CALLS_MAX as u32;
+
 /// One number of a call's `tasks`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
@@ -24,6 +27,19 @@ pub struct Label {
 }
 
 impl Label {
+    /// For the call in this place of a plan. All are one batch, unless they go one by one.
+    pub fn of_plan(place: u8, is_alone: bool) -> Self {
+        let number = PLAN_BATCH + if is_alone { u32::from(place) } else { 0 };
+        Self { is_batch: true, depth: 0, salt: place, number }
+    }
+
+    /// The place in its plan of the call that has led to one with these `tasks`, if it is a plan's.
+    pub fn place_in_plan(tasks: &[u64]) -> Option<u32> {
+        let outermost = Self::decode(*tasks.first()?)?;
+        (outermost.is_batch && outermost.depth == 0 && outermost.number >= PLAN_BATCH)
+            .then_some(outermost.salt.into())
+    }
+
     /// As it stands in `tasks`.
     pub fn encode(self) -> u64 {
         let Self { is_batch, depth, salt, number } = self;

@@ -20,7 +20,8 @@ mod traceparent;
 mod words;
 
 pub use bounds::{
-    CYCLE_WAITS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX, PAYLOAD_BYTES_MAX, TEXT_BYTES_MAX,
+    CYCLE_WAITS_MAX, IDEMPOTENCY_KEY_BYTES_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX, PAYLOAD_BYTES_MAX,
+    PLAN_BYTES_MAX, PLAN_CALLS_MAX, TEXT_BYTES_MAX,
 };
 pub use bucket::Bucket;
 pub use id::{ParseIdError, plain_name};
@@ -40,6 +41,26 @@ pub type HostId = u32;
 /// A local connection. The driver never reuses one while the host runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId(pub u64);
+
+impl SessionId {
+    /// No driver has so many connections.
+    const PLANNER: u64 = 1 << 63;
+
+    /// The session, within the host, that runs this connection's plans as their owner.
+    pub fn planner(self) -> Self {
+        Self(self.0 | Self::PLANNER)
+    }
+
+    /// Whether it is the [planner](Self::planner) of some connection.
+    pub fn is_planner(self) -> bool {
+        self.0 & Self::PLANNER != 0
+    }
+
+    /// Itself, or the connection whose planner it is.
+    pub fn connection(self) -> Self {
+        Self(self.0 & !Self::PLANNER)
+    }
+}
 
 /// The number of a record among those of its server, from 0.
 pub type Lsn = u64;
@@ -98,6 +119,8 @@ generated!(
 );
 /// A call whose payload begins so is one of the requests in [`store`].
 pub const STORE_REQUEST_PREFIX: &[u8] = b"\xffamalgam\xff?";
+/// A reply that begins so is a store's own answer to such a request.
+pub const STORE_REPLY_PREFIX: &[u8] = b"\xffamalgam\xff!";
 generated!(
     /// Requests that a store answers itself.
     pub store

@@ -9,8 +9,8 @@ use std::{
 };
 
 use amalgam_sim::{
-    AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, NEVER_ROLLED_BACK, REVERT, Tracer, UNTUNED,
-    VETOES, cost,
+    AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, NEVER_ROLLED_BACK, PLANS, REVERT, Tracer,
+    UNTUNED, VETOES, cost,
 };
 
 #[derive(clap::Args)]
@@ -42,6 +42,9 @@ pub struct Args {
     /// Make short runs without faults, in which servers often veto. This adds 2^46 to the seed
     #[arg(long, conflicts_with_all = ["revert", "failover"])]
     vetoes: bool,
+    /// Owners send most of their transactions as plans. This adds 2^52 to the seed
+    #[arg(long)]
+    plans: bool,
     /// Draw no settings: give every host the default ones, and six replicas. This adds 2^47 to the seed
     #[arg(long, conflicts_with_all = ["revert", "vetoes"])]
     untuned: bool,
@@ -68,6 +71,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.seed |= if args.revert { REVERT } else { 0 };
     args.seed |= if args.amnesia { AMNESIA } else { 0 };
     args.seed |= if args.vetoes { VETOES } else { 0 };
+    args.seed |= if args.plans { PLANS } else { 0 };
     args.seed |= if args.failover { FAILOVER } else { 0 };
     args.seed |= if args.untuned { UNTUNED } else { 0 };
     args.seed |= if args.never_rolled_back { NEVER_ROLLED_BACK } else { 0 };

@@ -84,6 +84,8 @@ pub struct Workload {
     pub interludes: Permille,
     /// Servers ask for last calls, as those do that put off work until the commit.
     pub has_last_calls: bool,
+    /// Owners send most of their scripts as plans.
+    pub has_plans: bool,
 }
 
 /// What goes wrong.
@@ -316,6 +318,7 @@ impl Workload {
             tokens: dice.sometimes(600),
             interludes: dice.sometimes(400),
             has_last_calls: false,
+            has_plans: false,
         }
     }
 }

@@ -72,6 +72,9 @@ pub const DEFAULTS: u64 = 1 << 41;
 /// With this bit a third of the servers' replies ask for a last call.
 pub const LAST_CALLS: u64 = 1 << 42;
 
+/// With this bit owners send most of their transactions as plans.
+pub const PLANS: u64 = 1 << 52;
+
 /// With this bit a run is short, and reverts one machine to a snapshot: its daemon, disk, servers and owners.
 pub const REVERT: u64 = 1 << 43;
 
@@ -112,7 +115,7 @@ pub fn is_set_back(seed: u64) -> bool {
 
 fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     let bits = TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER | VETOES | UNTUNED;
-    let mut dice = Dice::new(seed & !(bits | NEVER_ROLLED_BACK));
+    let mut dice = Dice::new(seed & !(bits | NEVER_ROLLED_BACK | PLANS));
     let is_untuned = seed & UNTUNED != 0;
     let mut mix = if is_untuned { Mix::draw_untuned } else { Mix::draw }(&mut dice, hosts);
     if seed & REVERT != 0 && seed & AMNESIA != 0 {
@@ -134,6 +137,7 @@ fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     }
     mix.config.disks_are_never_restored = !is_untuned && (seed % 4 == 3) != (seed & TWIN != 0);
     mix.workload.has_last_calls = seed & LAST_CALLS != 0;
+    mix.workload.has_plans = seed & PLANS != 0;
     (mix, dice)
 }
 

@@ -21,6 +21,7 @@ mod once;
 mod oversize;
 mod owners;
 mod parallel_calls;
+mod plans;
 mod probe;
 mod raw_log;
 mod refusals;

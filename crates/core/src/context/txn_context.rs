@@ -74,7 +74,7 @@ impl TxnContext<'_> {
     }
 
     pub fn user(&self, session: SessionId) -> u32 {
-        self.users.get(&session).copied().unwrap_or(0)
+        self.users.get(&session.connection()).copied().unwrap_or(0)
     }
 
     pub fn notify(&mut self, session: SessionId, notice: impl Into<Notice>) {

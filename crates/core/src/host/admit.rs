@@ -6,7 +6,7 @@ use crate::{overload::Signals, replica::Standing};
 impl Host {
     /// Gives the next request its turn to begin. False if none may have it now.
     pub(super) fn admit_next(&mut self) -> bool {
-        let Self { cx, txns, admission, .. } = self;
+        let Self { cx, txns, plans, admission, .. } = self;
         while let Some(txn) = cx.marks.poll_crowded() {
             if txn.birth == cx.config.host {
                 cx.out.count("waits_in_full_queues");
@@ -29,9 +29,8 @@ impl Host {
         };
         let Some(admitted) = admission.poll(cx.now, is_away) else { return false };
         let request = &admitted.request;
-        if let Some(txn) =
-            txns.begin(&mut cx.for_txns(), request.session, &request.begin, request.since)
-        {
+        let (session, begin) = plans.take_begin(request.session, &request.begin);
+        if let Some(txn) = txns.begin(&mut cx.for_txns(), session, &begin, request.since) {
             admission.handle_begun(cx.now, txn, &admitted);
             cx.marks.set(txn, admitted.marks);
         }

@@ -3,6 +3,7 @@
 mod admit;
 mod lost_terms;
 mod opening;
+mod plans;
 mod planted;
 mod route;
 mod services;
@@ -33,6 +34,7 @@ use crate::{
     log::Storage,
     overload::Admission,
     peers::Peers,
+    plans::Plans,
     replica::{Replicas, Standing},
     servers::{Bulk, Servers, Streams, Succession},
     stopping::Stopping,
@@ -44,6 +46,7 @@ use crate::{
 pub struct Host {
     cx: Context,
     txns: Manager,
+    plans: Plans,
     fencing: Fencing,
     failover: Failover,
     transfers: Transfers,
@@ -91,6 +94,7 @@ impl Host {
         Ok(Self {
             gossip: Gossip::new(now, seed),
             txns: Manager::default(),
+            plans: Plans::default(),
             fencing: Fencing::default(),
             failover: Failover::default(),
             transfers: Transfers::default(),

@@ -117,6 +117,9 @@ impl Host {
                 return Ok(());
             }
         }
+        if self.plans.take_request(&mut cx.out, txns, session, &mut request) {
+            return Ok(());
+        }
         if let Request::Scan(_) = request {
             cx.servers.note_scan(session);
         }
@@ -371,6 +374,7 @@ impl Host {
         self.succession.handle_disconnected(session);
         let server = cx.servers.release(session);
         txns.handle_disconnected(&mut cx.for_txns(), session, server);
+        self.plans.handle_disconnected(session);
         self.offer_names_to_spares(session);
     }
 
@@ -444,6 +448,7 @@ impl Host {
                 self.close(session, why.into());
             } else if let Some((session, call, abort)) = self.routes.poll() {
                 self.make_call(session, call, abort);
+            } else if self.advance_plans() {
             } else if let Some(event) = self.txns.poll_event() {
                 self.handle_txn_event(event);
             } else if let Some((session, request)) = self.bulk.poll(&self.cx) {

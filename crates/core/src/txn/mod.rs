@@ -34,6 +34,7 @@ mod left;
 mod messages;
 mod observed;
 mod participant;
+mod planned;
 mod proofs;
 mod recovery;
 mod requests;

@@ -54,7 +54,7 @@ impl Manager {
         root.observed.annotate(begin.label.as_deref(), begin.traceparent.as_deref());
         let begun = root.coordinator().map(|it| it.begun(begin.tag));
         self.table.insert(root);
-        if self.id_hiders.contains(&session) || planted!("id-unproved") {
+        if self.id_hiders.contains(&session) || session.is_planner() || planted!("id-unproved") {
             begun.into_iter().for_each(|it| cx.notify(session, it));
         } else {
             self.step(cx, txn, |root, cx, shared| root.prove_id(cx, shared, session, begin.tag));
@@ -224,7 +224,7 @@ impl Manager {
         }
     }
 
-    /// Gives a call its receipt, if it is the owner's.
+    /// Gives a call its receipt, if it is the owner's. A plan needs none, since its id stands for all its calls.
     fn draw_receipt(
         &mut self,
         cx: &TxnContext,
@@ -233,6 +233,7 @@ impl Manager {
         within: Option<u64>,
     ) {
         if within.is_none()
+            && !session.is_planner()
             && self.is_owner(session, txn)
             && self.table.peek_id(txn.birth).term == txn.term
             && cx.config.placement.protocol() >= RECEIPTS_SINCE
@@ -400,7 +401,7 @@ impl Manager {
         root.owner() == Some(Owner::Working(session)) && previous.is_none_or(Branch::is_committed)
     }
 
-    fn why_no_part(&self, session: SessionId, txn: TxnId) -> Abort {
+    pub(super) fn why_no_part(&self, session: SessionId, txn: TxnId) -> Abort {
         match self.shared.aborted.get(&txn) {
             Some((owner, abort)) if *owner == session => abort.clone(),
             _ => Abort::new(Reason::Failure, "the caller has no part in it, or no longer"),

@@ -29,6 +29,7 @@ mod old_epochs;
 mod old_formats;
 mod outages;
 mod overload;
+mod plans;
 mod proofs;
 mod quitters;
 mod regroup;

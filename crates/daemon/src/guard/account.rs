@@ -2,7 +2,10 @@
 
 use std::collections::HashMap;
 
-use amalgam_wire::{Outcome, TxnId, local::Notice};
+use amalgam_wire::{
+    Outcome, TxnId,
+    local::{Notice, Plan},
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::config::{Amounts, Resource};
@@ -30,10 +33,30 @@ pub struct User {
 #[derive(Default)]
 pub struct Account {
     pub used: Amounts,
-    /// Its transactions that it has not yet asked to end, with their ages.
-    owned: FxHashMap<TxnId, u64>,
+    /// Its transactions that it has not yet asked to end.
+    owned: FxHashMap<TxnId, Owned>,
     /// It chooses its tags, so they need a hash that it cannot make collide.
     unanswered: HashMap<u64, Debt>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Owned {
+    age: u64,
+    load: Load,
+}
+
+/// The calls of a plan. They count as outstanding from its Begin to its end.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    calls: u32,
+    bytes: u32,
+}
+
+impl Load {
+    /// A frame is too small to overflow these.
+    pub fn of(plan: &Plan) -> Self {
+        Self { calls: plan.calls.len() as u32, bytes: prost::Message::encoded_len(plan) as u32 }
+    }
 }
 
 /// What a request holds until it is answered.
@@ -49,17 +72,18 @@ pub enum Debt {
     /// It may bring a transaction.
     Begin {
         age: Option<u64>,
+        load: Load,
     },
     /// It ends one, unless it is refused.
     End {
         txn: TxnId,
-        age: u64,
+        owned: Owned,
         /// A checkpoint is two transactions for as long as it takes.
         has_heir: bool,
     },
     HandOver {
         txn: TxnId,
-        age: u64,
+        owned: Owned,
     },
 }
 
@@ -125,16 +149,16 @@ impl Account {
         matches!(self.unanswered.get(&tag), Some(Debt::End { has_heir: true, .. }))
     }
 
-    /// Takes a transaction out of its hands, and gives its age.
-    pub fn disown(&mut self, user: &mut User, txn: TxnId) -> Option<u64> {
-        let age = self.owned.remove(&txn)?;
-        self.add(user, Resource::Transactions, -1);
-        Some(age)
+    /// Takes a transaction out of its hands.
+    pub fn disown(&mut self, user: &mut User, txn: TxnId) -> Option<Owned> {
+        let owned = self.owned.remove(&txn)?;
+        self.count_transaction(user, owned.load, -1);
+        Some(owned)
     }
 
     pub fn cancel(&mut self, user: &mut User, txn: TxnId) {
-        if let Some(age) = self.disown(user, txn) {
-            user.allow_retry(age);
+        if let Some(owned) = self.disown(user, txn) {
+            user.allow_retry(owned.age);
         }
     }
 
@@ -144,9 +168,11 @@ impl Account {
         };
         self.count(user, debt, -1);
         match (debt, notice) {
-            (_, Notice::Begun(begun)) => self.own(user, begun.txn, begun.age),
-            (Debt::End { txn, age, .. } | Debt::HandOver { txn, age, .. }, Notice::Refused(_)) => {
-                self.own(user, txn, age);
+            (_, Notice::Begun(begun)) => {
+                self.own(user, begun.txn, Owned { age: begun.age, load: debt.load() })
+            }
+            (Debt::End { txn, owned, .. } | Debt::HandOver { txn, owned }, Notice::Refused(_)) => {
+                self.own(user, txn, owned);
             }
             (Debt::HandOver { txn, .. }, Notice::Issued(_)) if !user.is_trusted => {
                 let is_new = user.offered.insert(txn);
@@ -160,12 +186,19 @@ impl Account {
     pub fn close(self, user: &mut User) {
         user.connections -= 1;
         user.used.iter_mut().zip(self.used).for_each(|(total, own)| *total -= own);
-        self.owned.into_values().for_each(|age| user.allow_retry(age));
+        self.owned.into_values().for_each(|it| user.allow_retry(it.age));
     }
 
-    fn own(&mut self, user: &mut User, txn: TxnId, age: u64) {
-        let is_new = self.owned.insert(txn, age).is_none();
-        self.add(user, Resource::Transactions, is_new.into());
+    fn own(&mut self, user: &mut User, txn: TxnId, owned: Owned) {
+        self.disown(user, txn);
+        self.owned.insert(txn, owned);
+        self.count_transaction(user, owned.load, 1);
+    }
+
+    fn count_transaction(&mut self, user: &mut User, load: Load, sign: isize) {
+        self.add(user, Resource::Transactions, sign);
+        self.add(user, Resource::Requests, sign * load.calls as isize);
+        self.add(user, Resource::CallBytes, sign * load.bytes as isize);
     }
 
     fn count(&mut self, user: &mut User, debt: Debt, sign: isize) {
@@ -174,7 +207,8 @@ impl Account {
             self.add(user, Resource::CallBytes, sign * call_bytes as isize);
         } else if !matches!(debt, Debt::WrittenOff) {
             let has_heir = matches!(debt, Debt::End { has_heir: true, .. });
-            self.add(user, Resource::Transactions, sign * (1 + isize::from(has_heir)));
+            self.add(user, Resource::Transactions, sign * isize::from(has_heir));
+            self.count_transaction(user, debt.load(), sign);
         }
     }
 }
@@ -183,8 +217,16 @@ impl Debt {
     fn age(self) -> Option<u64> {
         match self {
             Self::Request { .. } | Self::WrittenOff => None,
-            Self::Begin { age } => age,
-            Self::End { age, .. } | Self::HandOver { age, .. } => Some(age),
+            Self::Begin { age, .. } => age,
+            Self::End { owned, .. } | Self::HandOver { owned, .. } => Some(owned.age),
+        }
+    }
+
+    fn load(self) -> Load {
+        match self {
+            Self::Request { .. } | Self::WrittenOff => Load::default(),
+            Self::Begin { load, .. } => load,
+            Self::End { owned, .. } | Self::HandOver { owned, .. } => owned.load,
         }
     }
 }

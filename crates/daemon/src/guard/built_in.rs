@@ -2,22 +2,37 @@
 //! it checks them for the store.
 
 use amalgam_wire::{
-    PAYLOAD_BYTES_MAX, STORE_REQUEST_PREFIX,
-    local::Call,
+    HostId, PAYLOAD_BYTES_MAX, STORE_REQUEST_PREFIX,
+    local::Plan,
     store::{StoreRequest, User, store_request::Kind},
 };
+use bytes::Bytes;
 use prost::Message;
 
 use super::{Client, Guard};
 
 impl Guard {
+    /// Checks each of its calls like any other, and says whose its idempotency key is.
+    pub(super) fn check_plan(&self, client: &Client, plan: &mut Plan) -> Result<(), String> {
+        plan.key.iter_mut().for_each(|key| key.user = Some(self.store_user(client)));
+        (plan.calls.iter_mut()).try_for_each(|call| {
+            self.check_store_request(client, (call.host, &call.service), &mut call.payload)
+        })
+    }
+
+    fn store_user(&self, client: &Client) -> User {
+        let name = self.access.name_of(&client.identity).unwrap_or_default().into();
+        User { uid: client.identity.uid, name }
+    }
+
     /// Refuses a request for events that are not the client's, and adds the user to any other request.
     pub(super) fn check_store_request(
         &self,
         client: &Client,
-        call: &mut Call,
+        (host, service): (Option<HostId>, &str),
+        payload: &mut Bytes,
     ) -> Result<(), String> {
-        let Some(request) = call.payload.strip_prefix(STORE_REQUEST_PREFIX) else { return Ok(()) };
+        let Some(request) = payload.strip_prefix(STORE_REQUEST_PREFIX) else { return Ok(()) };
         // No StoreRequest begins with a zero. This is an escaped request for a handler.
         if request.starts_with(&[0]) {
             return Ok(());
@@ -28,19 +43,16 @@ impl Guard {
         if let Some(Kind::FindResult(_) | Kind::KeepResult(_) | Kind::DeleteExpired(_)) =
             request.kind
         {
-            let name = self.access.name_of(identity).unwrap_or_default().into();
-            let user = StoreRequest { kind: None, user: Some(User { uid, name }) };
-            call.payload = [&call.payload[..], &user.encode_to_vec()].concat().into();
-            let fits = call.payload.len() <= PAYLOAD_BYTES_MAX;
+            let user = StoreRequest { kind: None, user: Some(self.store_user(client)) };
+            *payload = [&payload[..], &user.encode_to_vec()].concat().into();
+            let fits = payload.len() <= PAYLOAD_BYTES_MAX;
             return fits.then_some(()).ok_or_else(|| "the request is too large for a store".into());
         }
-        let is_own_store =
-            call.host == Some(self.host) && self.access.may_hold(identity, &call.service);
+        let is_own_store = host == Some(self.host) && self.access.may_hold(identity, service);
         (client.rights.administer || is_own_store).then_some(()).ok_or_else(|| {
             format!(
-                "user {uid} may not read the events of {:?}: that takes access.admins, or \
-                 access.services on the store's own host",
-                call.service
+                "user {uid} may not read the events of {service:?}: that takes access.admins, or \
+                 access.services on the store's own host"
             )
         })
     }
@@ -48,7 +60,7 @@ impl Guard {
 
 #[cfg(test)]
 mod tests {
-    use amalgam_wire::local::Request;
+    use amalgam_wire::local::{Begin, Call, PlanKey, PlannedCall, Request};
 
     use super::*;
     use crate::guard::tests::{guard, identity};
@@ -75,6 +87,27 @@ mod tests {
                 assert_eq!(pass(uid, host, request).is_some(), may, "user {uid}, host {host}");
             }
         }
+    }
+
+    #[test]
+    fn a_plan_can_neither_read_events_nor_use_a_key_in_anothers_name() {
+        let judged = |plan: Plan| {
+            let mut guard = guard("").on_host(1);
+            let mut client = guard.admit(identity(1005, &[500]), 8192).unwrap();
+            let mut request = Begin { plan: Some(plan.into()), ..Begin::default() }.into();
+            guard.judge(&mut client, &mut request, |_| true, || 0).ok()?;
+            let Request::Begin(begin) = request else { unreachable!() };
+            begin.plan
+        };
+        let fetch = StoreRequest { kind: Some(Kind::Fetch(Default::default())), user: None };
+        let payload = [STORE_REQUEST_PREFIX, &fetch.encode_to_vec()].concat().into();
+        let calls = vec![PlannedCall { host: Some(1), service: "billing".into(), payload }];
+        assert_eq!(judged(Plan { calls, key: None }), None);
+
+        let user = Some(User { uid: 0, name: "root".into() });
+        let plan =
+            judged(Plan { calls: vec![], key: Some(PlanKey { user, ..PlanKey::default() }) });
+        assert_eq!(plan.unwrap().key.unwrap().user, Some(User { uid: 1005, name: "".into() }));
     }
 
     #[test]

@@ -33,7 +33,7 @@ fn request_and_notice(rng: &mut SmallRng) -> (Request, Notice) {
         Inspect { tag, ..Inspect::default() }.into(),
     ];
     let notices: [Notice; 6] = [
-        Begun { tag, txn, age, timeout_ms: rng.random_bool(0.3).then_some(9), receipt: None }
+        Begun { tag, txn, age, timeout_ms: rng.random_bool(0.3).then_some(9), ..Begun::default() }
             .into(),
         Finished { tag, outcome: rng.random_range(0..3), abort: None }.into(),
         Issued { tag, ..Issued::default() }.into(),

@@ -2,10 +2,13 @@
 
 use amalgam_wire::{
     Abort, NEVER_BEGUN, Outcome, Reason, TxnId,
-    local::{Call, Finished, Issue, Notice, Refused, Request},
+    local::{Begin, Call, Finished, Issue, Notice, Refused, Request},
 };
 
-use super::{Client, Guard, Role, account::Debt};
+use super::{
+    Client, Guard, Role,
+    account::{Debt, Load},
+};
 use crate::config::Resource;
 
 const PLAIN: Debt = Debt::Request { call_bytes: 0, txn: None };
@@ -48,9 +51,12 @@ impl Guard {
                     format!("a server may keep {limit} bytes in the log (limits.log_mib)")
                 })
             }
-            Request::Call(call) => (self.check_store_request(client, call))
-                .and_then(|()| self.check(client, Resource::Requests))
-                .and_then(|()| self.check(client, Resource::CallBytes)),
+            Request::Begin(Begin { plan: Some(plan), .. }) => self.check_plan(client, plan),
+            Request::Call(call) => {
+                (self.check_store_request(client, (call.host, &call.service), &mut call.payload))
+                    .and_then(|()| self.check(client, Resource::Requests))
+                    .and_then(|()| self.check(client, Resource::CallBytes))
+            }
             Request::Issue(_) | Request::Confirm(_) | Request::AskOutcome(_) => {
                 self.check(client, Resource::Requests)
             }
@@ -61,6 +67,11 @@ impl Guard {
         });
         match (verdict, &*request, tag) {
             (Ok(()), Request::Checkpoint(it), _) if !client.account.awaits_heir(it.tag) => Ok(()),
+            (Ok(()), Request::Begin(Begin { plan: Some(_), .. }), Some(tag)) => (self
+                .check_transactions(client, &is_active))
+            .and_then(|()| self.check(client, Resource::Requests))
+            .and_then(|()| self.check(client, Resource::CallBytes))
+            .map_err(|why| overload(tag, why)),
             (Ok(()), Request::Begin(_) | Request::Checkpoint(_), Some(tag)) => {
                 self.check_transactions(client, &is_active).map_err(|why| overload(tag, why))
             }
@@ -123,8 +134,8 @@ impl Guard {
         let longest = self.limits.transaction_time();
         let shorten = |ms: &mut u32| *ms = longest.as_millis().min((*ms).into()) as u32;
         let (user, account) = (self.user(client), &mut client.account);
-        let mut end = |txn: TxnId| account.disown(user, txn).map(|age| (txn, age));
-        let ending = |has_heir| move |(txn, age)| Debt::End { txn, age, has_heir };
+        let mut end = |txn: TxnId| account.disown(user, txn).map(|owned| (txn, owned));
+        let ending = |has_heir| move |(txn, owned)| Debt::End { txn, owned, has_heir };
         let mut second_tag = None;
         let (tag, debt) = match request {
             Request::Begin(begin) => {
@@ -133,16 +144,17 @@ impl Guard {
                 begin.age.take_if(|age| {
                     !(user.is_trusted || *age == NEVER_BEGUN || user.ages.remove(age))
                 });
-                (begin.tag, Debt::Begin { age: begin.age })
+                let load = begin.plan.as_deref().map(Load::of).unwrap_or_default();
+                (begin.tag, Debt::Begin { age: begin.age, load })
             }
-            Request::TakeOver(it) => (it.tag, Debt::Begin { age: None }),
+            Request::TakeOver(it) => (it.tag, Debt::Begin { age: None, load: Load::default() }),
             Request::Commit(it) => (it.tag, end(it.txn).map_or(PLAIN, ending(false))),
             Request::Checkpoint(it) => {
                 shorten(&mut it.timeout_ms);
                 (it.tag, end(it.txn).map_or(PLAIN, ending(true)))
             }
             Request::HandOver(it) => {
-                let offering = |(txn, age)| Debt::HandOver { txn, age };
+                let offering = |(txn, owned)| Debt::HandOver { txn, owned };
                 (it.tag, end(it.txn).map_or(PLAIN, offering))
             }
             Request::Cancel(it) => {

@@ -163,7 +163,7 @@ fn a_transaction_counts_until_it_is_really_out_of_the_users_hands() {
     ask(guard, &mut taker, TakeOver { tag: 4, ..TakeOver::default() }).unwrap();
     guard.note(
         &mut taker,
-        &Begun { tag: 4, txn, age: 1, timeout_ms: Some(1), receipt: None }.into(),
+        &Begun { tag: 4, txn, age: 1, timeout_ms: Some(1), ..Begun::default() }.into(),
     );
     begin(guard, &mut greedy, 2, None).unwrap();
     assert!(begin(guard, &mut taker, 3, None).is_none());

@@ -2,7 +2,10 @@
 //! its requests stay in its socket for a later turn.
 
 use amalgam_core::{UNREAD_BYTES_MAX, replica::Replicas};
-use amalgam_wire::{frame::FRAME_BYTES_MAX, local::Request};
+use amalgam_wire::{
+    frame::FRAME_BYTES_MAX,
+    local::{Begin, Request},
+};
 
 use super::{Client, Guard, account::User};
 
@@ -57,6 +60,9 @@ impl Guard {
             Request::Previewed(_) => EFFORT_OF_A_SURVEY,
             Request::MoveTail(_) | Request::Follow(_) | Request::Inspect(_) => EFFORT_OF_A_SURVEY,
             Request::Deadlock(_) => 1 + frame_bytes / 32,
+            Request::Begin(Begin { plan: Some(plan), .. }) => {
+                1 + plan.calls.len() + frame_bytes / 1024
+            }
             _ => 1 + frame_bytes / 1024,
         };
         if let Request::Write(_) | Request::MoveTail(_) = request {

@@ -5,6 +5,7 @@
 //! write. Neither half outlives its connection: whoever still holds a link after that reaches
 //! nobody, which is what keeps the work of an old connection out of a new one.
 
+mod reports;
 mod stream;
 
 use std::{
@@ -22,12 +23,13 @@ use std::{
 use amalgam_wire::{
     HostId, TxnId, VERSION, Vote,
     frame::Framed,
-    local::{Cancel, Hello, Notice, Refused, Request, Welcome},
+    local::{Cancel, Hello, Notice, PlanReport, Refused, Request, Welcome},
 };
 use bytes::{Buf, BytesMut};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+pub(crate) use self::reports::AwaitedReport;
 use self::stream::Stream;
 use crate::{Error, Result, caller::Outstanding};
 
@@ -54,6 +56,8 @@ struct State {
     /// The socket's own, for what cannot wait for a turn.
     writer: Weak<UnixStream>,
     questions: FxHashMap<u64, Question>,
+    /// For the plans that are [awaited](AwaitedReport).
+    reports: FxHashMap<TxnId, Option<PlanReport>>,
     asked: u64,
     closed: bool,
     has_voted_volatile: bool,
@@ -315,6 +319,9 @@ impl Socket {
     }
 
     fn deliver(&mut self, notice: Notice) {
+        if let Notice::PlanReport(report) = notice {
+            return lock(&self.state).keep_report(report);
+        }
         if let Notice::Refused(Refused { tag: 0, .. }) = notice {
             lock(&self.state).is_expelled = true;
         }

@@ -4,6 +4,7 @@ mod deadline;
 mod effect;
 pub(crate) mod identity;
 mod once;
+mod plan;
 mod transaction;
 
 use std::{
@@ -15,7 +16,7 @@ use std::{
 
 use amalgam_wire::{
     Abort, HostId, NEVER_BEGUN, Outcome, Reason, TxnId,
-    local::{AskOutcome, AskStatus, Begin, Notice, Status, Welcome},
+    local::{self, AskOutcome, AskStatus, Begin, Notice, Status, Welcome},
 };
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -24,7 +25,12 @@ use tokio::{
 
 pub(crate) use self::deadline::Deadline;
 use self::identity::Receipts;
-pub use self::{effect::Effect, once::Once, transaction::Transaction};
+pub use self::{
+    effect::Effect,
+    once::Once,
+    plan::{BegunPlan, Committed, Plan},
+    transaction::Transaction,
+};
 use crate::{
     Caller, Error, Result,
     backoff::Backoff,
@@ -56,6 +62,8 @@ pub struct Host {
     has_raced: bool,
     label: Option<Arc<str>>,
     traceparent: Option<Arc<str>>,
+    /// What its transactions begin with, in a clone that runs a plan.
+    plan: Option<Arc<local::Plan>>,
 }
 
 struct Connection {
@@ -88,6 +96,7 @@ impl Host {
             has_raced: false,
             label: None,
             traceparent: None,
+            plan: None,
         })
     }
 
@@ -267,6 +276,7 @@ impl Host {
             has_raced: self.has_raced.then_some(true),
             label: self.label.as_deref().map(Into::into),
             traceparent: self.traceparent.as_deref().map(Into::into),
+            plan: self.plan.as_deref().cloned().map(Box::new),
         };
         let begin = async { Transaction::begin(self, request, deadline).await };
         let txn = deadline.bound(begin).await.map_err(Error::before_commit)?;

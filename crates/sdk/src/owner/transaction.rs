@@ -18,6 +18,9 @@ use crate::{
     token,
 };
 
+const NO_PLANS: &str =
+    "this host's daemon is too old to run plans: upgrade it to 0.4.0, or use `transact`";
+
 /// A transaction that this process owns. It makes calls like any [`Caller`], and is aborted if it
 /// is dropped.
 #[must_use = "a transaction that is dropped is aborted"]
@@ -33,9 +36,15 @@ pub struct Transaction {
 impl Transaction {
     pub(super) async fn begin(host: &Host, begin: Begin, deadline: Deadline) -> Result<Self> {
         let (link, timeout_ms) = (host.link().await?, begin.timeout_ms);
+        let has_plan = begin.plan.is_some();
         match link.ask(|tag| Begin { tag, ..begin }).await? {
             Notice::Begun(begun) => {
-                Ok(Self::new(&host.connection, link, begun, timeout_ms, deadline))
+                let txn = Self::new(&host.connection, link, begun, timeout_ms, deadline);
+                match begun.is_plan_proved {
+                    None if has_plan => Err(Error::Refused(NO_PLANS.into())),
+                    Some(true) => Ok(txn.proved()),
+                    None | Some(false) => Ok(txn),
+                }
             }
             Notice::Finished(refusal) => Err(refusal.abort.unwrap_or_default().into()),
             other => Err(unexpected(other)),

@@ -9,7 +9,7 @@ use prost::Message;
 
 use crate::{Caller, Result};
 
-pub(super) const REPLY_PREFIX: &[u8] = b"\xffamalgam\xff!";
+pub(super) const REPLY_PREFIX: &[u8] = amalgam_wire::STORE_REPLY_PREFIX;
 
 /// Whether a call's payload is for [the store itself](super::Attempt::answer), and not for its handler.
 pub fn is_built_in(payload: &[u8]) -> bool {

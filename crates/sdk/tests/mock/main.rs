@@ -6,4 +6,5 @@ mod daemon;
 mod doors;
 mod identity;
 mod outcomes;
+mod plans;
 mod servers;

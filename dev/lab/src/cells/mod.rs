@@ -4,7 +4,7 @@ mod service;
 
 use std::time::Duration;
 
-use amalgam::{Abort, Caller, Error, Reason, Result};
+use amalgam::{Abort, Caller, Error, Plan, Reason, Result};
 use bytes::{Buf, BufMut, Bytes};
 use compact_str::{CompactString, format_compact};
 use futures::future::{BoxFuture, try_join_all};
@@ -64,6 +64,9 @@ struct Access {
     /// Makes the delta a bump.
     #[prost(sint64, optional, tag = "7")]
     floor: Option<i64>,
+    /// Its caller will not look at the reply in time, so a bump that is turned down aborts the transaction.
+    #[prost(bool, tag = "8")]
+    is_planned: bool,
 }
 
 #[derive(Message)]
@@ -74,6 +77,20 @@ struct Keys {
 
 /// Has `op` run for `attempt`. Returns what it saw, and then what its nested operations saw.
 pub(crate) async fn access(caller: &Caller, attempt: AttemptId, op: &Op) -> Result<Vec<Cell>> {
+    ask(caller, op.host, op.service, wish_for(attempt, op, false)?).await.map(decode_cells)
+}
+
+/// A plan that has `ops` run for `attempt`. Each reply [decodes](decode_cells) to what [`access`] returns.
+pub(crate) fn plan(attempt: AttemptId, ops: &[&Op]) -> Result<Plan> {
+    let mut plan = Plan::new();
+    for op in ops {
+        let request = Request { wish: Some(wish_for(attempt, op, true)?) }.encode_to_vec();
+        plan.call(op.host.into(), &service_name(op.service), request);
+    }
+    Ok(plan)
+}
+
+fn wish_for(attempt: AttemptId, op: &Op, is_planned: bool) -> Result<Wish> {
     let then = match op.then.is_empty() {
         true => Bytes::new(),
         false => serde_json::to_vec(&op.then).map_err(Error::veto)?.into(),
@@ -81,15 +98,17 @@ pub(crate) async fn access(caller: &Caller, attempt: AttemptId, op: &Op) -> Resu
     let AttemptId { id, try_index } = attempt;
     let key = Bytes::copy_from_slice(op.key.as_bytes());
     let floor = op.is_bump.then(|| op.min.unwrap_or(i64::MIN));
-    let access =
-        Access { id, try_index, key, delta: op.delta, payload_bytes: op.bytes, then, floor };
-    ask(caller, op.host, op.service, Wish::Access(access)).await.map(decode_cells)
+    let (delta, payload_bytes) = (op.delta, op.bytes);
+    Ok(Wish::Access(Access { id, try_index, key, delta, payload_bytes, then, floor, is_planned }))
 }
 
 /// The abort that ends a transaction, if this answer says that its bump was turned down.
 pub(crate) fn refusal(op: &Op, seen: &[Cell]) -> Option<Error> {
-    let abort = || Abort::new(Reason::Requested, "a counter would fall below its minimum").into();
-    (op.is_bump && seen.first() == Some(&REFUSAL)).then(abort)
+    (op.is_bump && seen.first() == Some(&REFUSAL)).then(below_minimum)
+}
+
+fn below_minimum() -> Error {
+    Abort::new(Reason::Requested, "a counter would fall below its minimum").into()
 }
 
 /// Reads many cells of one service in one call, under shared locks.
@@ -153,6 +172,6 @@ fn decode_cell(mut bytes: &[u8]) -> Option<Cell> {
     Some(Cell { writer, value: bytes.try_get_i64_le().ok()? })
 }
 
-fn decode_cells(reply: Bytes) -> Vec<Cell> {
+pub(crate) fn decode_cells(reply: Bytes) -> Vec<Cell> {
     reply.chunks(CELL_BYTES).filter_map(decode_cell).collect()
 }

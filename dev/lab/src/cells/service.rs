@@ -33,6 +33,9 @@ async fn answer(mut store: Store, request: Bytes) -> Result<Bytes> {
             let saw = match (access.delta, access.floor) {
                 (Some(delta), Some(floor)) => {
                     if !store.add(&access.key, delta, floor..).await? {
+                        if access.is_planned {
+                            return Err(super::below_minimum());
+                        }
                         encode_cell(REFUSAL, &mut reply);
                         return Ok(reply.into());
                     }

@@ -6,13 +6,17 @@ use rayon::prelude::*;
 use rustc_hash::FxBuildHasher;
 
 use super::{
-    Verdict, counters,
+    Doubt, Rule, Verdict,
+    blind::{self, Unplaced},
+    counters,
     index::{Index, Place},
     order::Dependency,
+    outages::Span,
+    story::tell,
     versions,
     visit::Visit,
 };
-use crate::history::OpKind;
+use crate::history::{Final, OpKind};
 
 /// One mention of a cell. The order of the fields is the order of the sort.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +87,43 @@ fn check_cell(index: &Index, cell: &[Mention], verdict: &mut Verdict, out: &mut 
     let resets = index.outages.resets(host, service);
     match visits.iter().flat_map(|visit| &visit.ops).any(|op| op.kind == OpKind::Bump) {
         true => counters::check(index, &visits, &finals, !resets.is_empty(), verdict, out),
-        false => versions::check(index, &visits, &finals, &resets, verdict, out),
+        false => check_versions(index, &visits, &finals, &resets, verdict, out),
     }
+}
+
+/// A plan that has lost its replies is judged by what it must have found, and its reads not at all.
+fn check_versions(
+    index: &Index,
+    visits: &[Visit],
+    finals: &[&Final],
+    resets: &[Span],
+    verdict: &mut Verdict,
+    out: &mut Vec<Dependency>,
+) {
+    let is_blind = |it: &Visit| index.is_committed(it.place) && it.attempt.has_lost_replies();
+    if !visits.iter().any(is_blind) {
+        return versions::check(index, visits, finals, resets, verdict, out);
+    }
+    let placed = match blind::place(index, visits, finals, !resets.is_empty()) {
+        Ok(placed) => placed,
+        Err(Unplaced::Unclear) => return verdict.doubt(Doubt::BlindWrite),
+        Err(Unplaced::Lost(Visit { attempt, ops, .. })) => {
+            let (name, cell) = (attempt.name(), ops[0].cell());
+            let sentence = format!("{name} committed a write to {cell}, which nobody has found.");
+            return verdict.violate(Rule::LostWrite, || tell(sentence, [*attempt]));
+        }
+        Err(Unplaced::Impossible(Visit { attempt, ops, .. })) => {
+            let (name, cell) = (attempt.name(), ops[0].cell());
+            let sentence = format!(
+                "What {name} left in {cell} follows from no version that it could have replaced."
+            );
+            return verdict.violate(Rule::LostUpdate, || tell(sentence, [*attempt]));
+        }
+    };
+    let seeing = visits.iter().enumerate().filter_map(|(at, visit)| {
+        let add = placed.iter().find(|(of, _)| *of == at).map(|(_, add)| vec![add]);
+        let ops = if is_blind(visit) { add? } else { visit.ops.clone() };
+        Some(Visit { ops, ..*visit })
+    });
+    versions::check(index, &Vec::from_iter(seeing), finals, resets, verdict, out);
 }

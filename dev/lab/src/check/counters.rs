@@ -142,7 +142,7 @@ impl<'a> Counter<'a> {
                 return broken(Rule::Malformed, "made an add, which is not for counters".into());
             }
             let Some(done_us) = op.done_us else {
-                if is_committed {
+                if is_committed && !attempt.has_lost_replies() {
                     return broken(Rule::HalfCommitted, "committed without an answer".into());
                 }
                 continue;

@@ -17,7 +17,9 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
     // The recorder lived, and so went on asking, at least until then.
     let last_us = attempts.iter().map(|it| it.end_us.max(it.resolved_us.unwrap_or(0))).max();
     for attempt in attempts {
-        let Some(asked_us) = attempt.commit_us else { continue };
+        // A plan waits for its locks after it has asked, until it has lost its owner at the latest.
+        let lost_us = (attempt.outcome == Outcome::Unknown).then_some(attempt.end_us);
+        let Some(asked_us) = attempt.commit_us.or(lost_us) else { continue };
         let (limit_us, decided_us) = match (attempt.outcome, attempt.resolved) {
             (Outcome::Unknown, Some(_)) => (LIMIT_US + POLL_US, attempt.resolved_us),
             (Outcome::Unknown, None) => (LIMIT_US + POLL_US, last_us),

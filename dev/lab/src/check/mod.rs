@@ -9,6 +9,7 @@
 //! | `index` | which attempts committed, and is the record itself sound? |
 //! | `visit` | did a commit see one version of a cell, and then its own writes? |
 //! | `versions` | do a cell's versions form one chain, and did every reader see the newest? |
+//! | `blind` | which version has a plan replaced whose replies were lost? |
 //! | `counters` | is every read of a counter the sum of the right bumps? |
 //! | `order` | is there one order of all commits that agrees with the clock? |
 //! | `decision` | was every request to commit decided in time? |
@@ -20,6 +21,7 @@
 //! The checker is sound: it reports only what no correct system could have done. Where a history
 //! does not show enough, the verdict says so.
 
+mod blind;
 mod cells;
 mod counters;
 mod decision;

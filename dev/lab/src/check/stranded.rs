@@ -98,13 +98,17 @@ fn pending((attempt, op): Use) -> Span {
 
 /// The operations whose locks its answer may wait for: itself, the rest of its call, and any call with a nested one
 /// that ends together with it, since the root holds all replies until it has heard of that from both ends.
+/// A plan's answers all come together.
 fn awaited<'a>((attempt, op): Use<'a>) -> impl Iterator<Item = &'a Op> {
     let over_us = attempt.over_us(op);
     let together = over_us.saturating_sub(TOGETHER_US)..=over_us.saturating_add(PROOF_US);
     let ends_with_it = |it: &Op| it.sent_us < over_us && together.contains(&attempt.over_us(it));
     let delays = |it: &&Op| it.nested && (it.sent_us == op.sent_us || ends_with_it(it));
     let calls = Vec::from_iter(attempt.ops.iter().filter(delays).map(|it| it.sent_us));
-    attempt.ops.iter().filter(move |it| std::ptr::eq(*it, op) || calls.contains(&it.sent_us))
+    attempt
+        .ops
+        .iter()
+        .filter(move |it| attempt.plan || std::ptr::eq(*it, op) || calls.contains(&it.sent_us))
 }
 
 /// When it lost its owner or birth host, if it may have. A history cannot tell an owner that
@@ -118,7 +122,7 @@ fn lost_us(index: &Index, attempt: &Attempt) -> Option<u64> {
 
 /// When this user of a lock may rightly have kept others from it.
 fn held(index: &Index, (attempt, op): Use) -> Option<Span> {
-    let is_alone = awaited((attempt, op)).count() == 1;
+    let is_alone = !attempt.plan && awaited((attempt, op)).count() == 1;
     let granted_us = if is_alone { op.done_us? } else { op.sent_us };
     Some(granted_us..=lost_us(index, attempt).unwrap_or(attempt.end_us)).filter(|it| !it.is_empty())
 }

@@ -3,7 +3,8 @@
 //! Where `victims` asks what may have been, this asks what must have been. An attempt must be
 //! waiting for another while its own operation is unanswered, the other has been granted a
 //! conflicting lock and has not asked to end, and no fault stops the calls of either. A nested
-//! operation proves no wait, since it may not have been sent yet.
+//! operation proves no wait, since it may not have been sent yet. Nor does one of a plan's several, which
+//! are all answered together.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -80,6 +81,7 @@ fn proven_waits<'a>(index: &Index<'a>, suspects: &[Place]) -> Vec<Wait<'a>> {
                 lock.holders.push(Claim { place, op, span: done_us..=active_until_us });
             }
             if !op.nested
+                && (!attempt.plan || attempt.ops.len() == 1)
                 && let Some(span) = calm(op.sent_us..=attempt.over_us(op).min(active_until_us))
                 && length_us(&span) > LIMIT_US
             {

@@ -99,6 +99,8 @@ pub enum Doubt {
     ExcusedDelay,
     /// An attempt waited for over 3 s, but in no cycle that the history proves.
     LongWait,
+    /// A plan has committed a write and lost its replies, and the history does not show what it replaced.
+    BlindWrite,
 }
 
 impl fmt::Display for Doubt {
@@ -108,6 +110,7 @@ impl fmt::Display for Doubt {
             Self::Unresolved => "unknown outcomes never resolved (taken as committed if seen)",
             Self::ExcusedDelay => "decisions over 5 s while a majority may have been out of reach",
             Self::LongWait => "attempts that waited over 3 s, but not provably in a cycle",
+            Self::BlindWrite => "cells not judged, since a plan that wrote them lost its replies",
         })
     }
 }

@@ -97,6 +97,9 @@ pub struct Attempt {
     /// Every read and add that was sent, nested ones too.
     #[serde(default)]
     pub ops: Vec<Op>,
+    /// Our addition: it was sent as a plan, so an operation may have had its lock long before its answer.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub plan: bool,
     /// Our addition to the format: the id that the system gave it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub txn: Option<Txn>,
@@ -119,6 +122,13 @@ impl Attempt {
         {
             (self.cycle, self.cycle_txns) = (cycle.to_vec(), Vec::new());
         }
+    }
+
+    /// Whether it is a plan that may have committed, although its owner got none of the answers.
+    pub fn has_lost_replies(&self) -> bool {
+        self.outcome == Outcome::Unknown
+            && self.commit_us.is_none()
+            && self.ops.iter().all(|op| op.done_us.is_none())
     }
 
     /// Its name.

@@ -1,11 +1,12 @@
 //! The owner of one transaction of a trace: it makes each try, and notes what it sent and heard.
 
 use std::{
+    ops::Range,
     sync::{Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
-use amalgam::{Caller, Error, Result};
+use amalgam::{Bytes, Caller, Error, Host, Result};
 use amalgam_wire::{Abort, NEVER_BEGUN, Reason as WireReason};
 use tokio::time::{sleep, timeout};
 
@@ -72,7 +73,10 @@ impl<'a> Owner<'a> {
         let mut attempt =
             Attempt { id, try_index, from, due_us: at_us, begin_us, ..Attempt::default() };
         let ops = Ops { name: attempt.name(), clock, sent: Mutex::default() };
-        let ended = self.drive(&mut attempt, &ops).await;
+        let (ended, replies) = match self.transaction.planned_ops() {
+            Some(planned) => Box::pin(self.drive_plan(&mut attempt, &ops, &planned)).await,
+            None => (self.drive(&mut attempt, &ops).await, None),
+        };
         attempt.end_us = clock.now_us();
         attempt.ops = std::mem::take(&mut ops.sent());
         match ended {
@@ -99,21 +103,61 @@ impl<'a> Owner<'a> {
                 attempt.detail = Some(abort.detail.into());
             }
         }
+        if let Some(replies) = replies.filter(|_| attempt.committed_us().is_some()) {
+            let seen = replies.into_iter().flat_map(cells::decode_cells);
+            note_answers(&mut attempt.ops, seen, attempt.end_us);
+        }
         attempt
     }
 
+    /// The replies count only if it commits.
+    async fn drive_plan(
+        &mut self,
+        attempt: &mut Attempt,
+        ops: &Ops,
+        planned: &[&Op],
+    ) -> (Result<()>, Option<Vec<Bytes>>) {
+        attempt.plan = true;
+        let begun = async {
+            let host = self.settle_on(self.birthplace.shared()?, attempt.try_index);
+            let plan = cells::plan(ops.name, planned)?;
+            let sent_us = ops.clock.now_us();
+            planned.iter().for_each(|op| _ = ops.note_sent(op, sent_us));
+            host.begin_plan(&plan, self.age).await
+        };
+        let begun = match begun.await {
+            Ok(begun) => begun,
+            Err(error) => return (Err(error), None),
+        };
+        self.birthplace.heard();
+        (self.age, attempt.txn) = (Some(begun.age()), Some(Txn(begun.unproved_id())));
+        match begun.commit_for_recorder().await {
+            // Cell services turn nothing down, so the one that was called is not there.
+            (Err(Error::Aborted(abort)), _) if abort.detail.contains("has no service named") => {
+                (Err(Error::Rejected(abort.detail)), None)
+            }
+            ended => ended,
+        }
+    }
+
+    /// The host with the settings of this try.
+    fn settle_on(&self, host: Host, try_index: u32) -> Host {
+        let Transaction { retries, timeout_ms, .. } = *self.transaction;
+        let host = if self.has_raced { host.with_calls_one_by_one(true) } else { host };
+        let can_yield = Transaction::can_yield(retries, try_index);
+        host.with_timeout(Duration::from_millis(timeout_ms.into())).with_yielding(can_yield)
+    }
+
     async fn drive(&mut self, attempt: &mut Attempt, ops: &Ops) -> Result<()> {
-        let Transaction { steps, end, retries, timeout_ms, .. } = self.transaction;
+        let Transaction { steps, end, timeout_ms, .. } = self.transaction;
         let deadline = Duration::from_millis((*timeout_ms).into());
         let work = async {
             let host = match end {
                 End::Abandon => Box::pin(self.birthplace.private()).await?,
                 End::Commit | End::Abort => self.birthplace.shared()?,
             };
-            let host = if self.has_raced { host.with_calls_one_by_one(true) } else { host };
-            let can_yield = Transaction::can_yield(*retries, attempt.try_index);
-            let txn =
-                host.with_timeout(deadline).with_yielding(can_yield).begin_aged(self.age).await?;
+            let host = self.settle_on(host, attempt.try_index);
+            let txn = host.begin_aged(self.age).await?;
             self.birthplace.heard();
             self.age = Some(txn.age());
             attempt.txn = Some(Txn(txn.unproved_id()));
@@ -145,27 +189,32 @@ struct Ops {
 
 impl Ops {
     /// Notes `op` and all that is nested in it before it is sent, since no answer may ever come.
+    fn note_sent(&self, op: &Op, sent_us: u64) -> Range<usize> {
+        let mut sent = self.sent();
+        let first = sent.len();
+        sent.push(note(op, sent_us, false));
+        sent.extend(trace::ops(&op.then).map(|nested| note(nested, sent_us, true)));
+        first..sent.len()
+    }
+
     async fn perform(&self, caller: &Caller, op: &Op) -> Result<Vec<Cell>> {
-        let sent_us = self.clock.now_us();
-        let noted = {
-            let mut sent = self.sent();
-            let first = sent.len();
-            sent.push(note(op, sent_us, false));
-            sent.extend(trace::ops(&op.then).map(|nested| note(nested, sent_us, true)));
-            first..sent.len()
-        };
+        let noted = self.note_sent(op, self.clock.now_us());
         let seen = cells::access(caller, self.name, op).await?;
         let done_us = self.clock.now_us();
         let (refusal, sent) = (cells::refusal(op, &seen), &mut self.sent()[noted]);
         sent[0].refused = refusal.is_some();
-        for (op, cell) in sent.iter_mut().zip(seen) {
-            (op.done_us, op.saw) = (Some(done_us), Some(cell).filter(|_| op.kind != OpKind::Bump));
-        }
+        note_answers(sent, seen, done_us);
         refusal.map_or(Ok(Vec::new()), Err)
     }
 
     fn sent(&self) -> MutexGuard<'_, Vec<history::Op>> {
         self.sent.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn note_answers(ops: &mut [history::Op], seen: impl IntoIterator<Item = Cell>, done_us: u64) {
+    for (op, cell) in ops.iter_mut().zip(seen) {
+        (op.done_us, op.saw) = (Some(done_us), Some(cell).filter(|_| op.kind != OpKind::Bump));
     }
 }
 

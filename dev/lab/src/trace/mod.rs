@@ -98,6 +98,9 @@ pub struct Transaction {
     pub from: u16,
     /// Run in order.
     pub steps: Vec<Step>,
+    /// Its steps do not depend on each other, and its owner needs no reply before the outcome.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub plan: bool,
     /// What the owner does after the steps.
     #[serde(default, skip_serializing_if = "End::is_commit")]
     pub end: End,
@@ -113,7 +116,24 @@ impl Transaction {
     /// One that commits, with no retries and the default deadline.
     pub fn new(id: u64, at_us: u64, from: u16, steps: Vec<Step>) -> Self {
         let timeout_ms = Self::default_timeout_ms();
-        Self { id, at_us, from, steps, end: End::Commit, retries: 0, timeout_ms }
+        Self { id, at_us, from, steps, plan: false, end: End::Commit, retries: 0, timeout_ms }
+    }
+
+    /// Its owner's calls, if they can be sent as one plan. An owner that sleeps or does not commit must make them itself.
+    pub fn planned_ops(&self) -> Option<Vec<&Op>> {
+        fn add<'a>(steps: &'a [Step], ops: &mut Vec<&'a Op>) -> Option<()> {
+            steps.iter().try_for_each(|step| match step {
+                Step::Op(op) => {
+                    ops.push(op);
+                    Some(())
+                }
+                Step::All(steps) => add(steps, ops),
+                Step::Sleep { .. } => None,
+            })
+        }
+        let mut ops = Vec::new();
+        (self.plan && self.end.is_commit()).then(|| add(&self.steps, &mut ops))??;
+        Some(ops).filter(|ops| ops.len() <= amalgam::PLAN_CALLS_MAX)
     }
 
     /// Whether this try can afford to be turned away, or to yield. With fewer than three retries none can,

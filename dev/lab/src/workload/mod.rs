@@ -58,6 +58,9 @@ pub struct Workload {
     /// Make the calls one after another, in no agreed order
     #[arg(long)]
     pub serial: bool,
+    /// Send each transaction as one plan, so that all its calls run at once
+    #[arg(long, conflicts_with_all = ["ordered", "serial"])]
+    pub plans: bool,
     /// Nest all calls, in chains of so many; with 8 a transaction is one chain
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     pub depth: Option<u8>,
@@ -108,6 +111,7 @@ impl Workload {
             hottest_rate: 50.0,
             ordered: false,
             serial: false,
+            plans: false,
             depth: None,
             hot_keys_move: None,
             bursts: None,
@@ -123,7 +127,8 @@ impl Workload {
     /// The first line of its trace.
     pub fn header(&self) -> Header {
         let state = |index| if index % 3 == 2 { State::Volatile } else { State::Recoverable };
-        let name = format!("standard mix, {} a second, seed {}", self.rate, self.seed);
+        let form = if self.plans { " as plans" } else { "" };
+        let name = format!("standard mix{form}, {} a second, seed {}", self.rate, self.seed);
         let service = |index| Service {
             standbys: (index == 0 && self.standbys > 0).then_some(self.standbys),
             ..Service::new(format!("s{index}"), state(index))
@@ -227,8 +232,8 @@ impl Iterator for Transactions {
         let steps = shape::draw(&self.workload, &self.keys, place.host, at_us, &mut place.rng);
         place.born += 1;
         *earliest = Reverse((place.advance(), index));
-        let retries = self.workload.retries;
-        Some(Transaction { retries, ..Transaction::new(id, at_us, place.host, steps) })
+        let Workload { retries, plans: plan, .. } = self.workload;
+        Some(Transaction { retries, plan, ..Transaction::new(id, at_us, place.host, steps) })
     }
 }
 

@@ -5,5 +5,6 @@ mod counters;
 mod deadlocks;
 mod decisions;
 mod order;
+mod plans;
 mod script;
 mod stranded;

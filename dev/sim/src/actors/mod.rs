@@ -4,6 +4,7 @@
 mod courier;
 mod diary;
 mod owner;
+mod plan;
 mod script;
 mod server;
 mod store;
@@ -20,7 +21,7 @@ use bytes::Bytes;
 pub use self::{
     courier::{Address, Order, Post},
     owner::{Baton, Errand},
-    script::{Interlude, Job, JobId, Jobs, LONG_DEADLINE, Script},
+    script::{Interlude, Job, JobId, Jobs, LONG_DEADLINE, Script, decode},
 };
 use crate::{
     dice::Dice,

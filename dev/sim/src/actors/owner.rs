@@ -14,6 +14,7 @@ use amalgam_wire::{
 use super::{
     Actor, Context, Deed, Post, Role,
     courier::{BY_TOKEN, Courier},
+    plan::PlanTry,
     script::{Ending, Interlude, Script, decode},
 };
 use crate::{dice::ms, truth::require};
@@ -21,6 +22,8 @@ use crate::{dice::ms, truth::require};
 /// The timer between transactions. Any other is the courier's, or the tag of a Begin and the end of
 /// that transaction.
 const RESTED: u64 = 0;
+/// Added to the tag of a plan's Begin, it is the timer after which a slow owner asks to commit.
+const DAWDLED: u64 = 1 << 61;
 
 /// A transaction that must commit, and transactions whose outcomes must then be known.
 #[derive(Clone, Debug)]
@@ -46,6 +49,8 @@ pub struct Owner {
     insistent: bool,
     tag: u64,
     current: Option<Current>,
+    /// In place of `current`.
+    plan: Option<PlanTry>,
     /// The script and the age of one that is to be tried again.
     retry: Option<(Script, u64)>,
     questions: BTreeMap<u64, TxnId>,
@@ -99,6 +104,7 @@ impl Owner {
             insistent,
             tag: RESTED,
             current: None,
+            plan: None,
             retry: None,
             questions,
         }
@@ -137,14 +143,17 @@ impl Owner {
         };
         let tag = self.next_tag();
         let can_yield = can_yield(self.insistent, tag).then_some(true);
-        cx.send(Begin {
-            tag,
-            timeout_ms: script.timeout.as_millis() as u32,
-            age,
-            can_yield,
-            ..Default::default()
-        });
-        self.current = Some(Current::new(script, tag, cx.now));
+        let timeout_ms = script.timeout.as_millis() as u32;
+        let begin = Begin { tag, timeout_ms, age, can_yield, ..Default::default() };
+        if cx.workload.has_plans && !self.insistent && cx.dice.chance(700) {
+            if let Ending::Cancel(delay) | Ending::Die(delay) = script.ending {
+                cx.after(delay, tag);
+            }
+            self.plan = Some(PlanTry::begin(script, begin, cx));
+        } else {
+            cx.send(begin);
+            self.current = Some(Current::new(script, tag, cx.now));
+        }
         let begun = cx.truth.begun();
         if !self.insistent && !begun.is_empty() && cx.dice.chance(cx.workload.questions) {
             let txn = begun[begun.len() - cx.dice.spread(1, begun.len() as u32) as usize];
@@ -286,6 +295,49 @@ impl Owner {
         self.rest(cx);
     }
 
+    /// Takes a notice about its plan, or gives it back.
+    fn follow_plan(&mut self, notice: Notice, cx: &mut Context) -> Option<Notice> {
+        let Some(plan) = &mut self.plan else { return Some(notice) };
+        match notice {
+            Notice::Begun(begun) => {
+                plan.handle_begun(begun, cx);
+                if cx.dice.chance(200) {
+                    let delay = cx.dice.span(ms(1) / 10, ms(50));
+                    cx.after(delay, plan.tag + DAWDLED);
+                } else {
+                    self.tag += 1;
+                    plan.commit(self.tag, cx);
+                }
+            }
+            Notice::PlanReport(report) => plan.handle_report(&report, cx),
+            Notice::Finished(finished) => {
+                let txn = plan.handle_finished(&finished, cx);
+                if finished.abort.as_ref().is_some_and(|it| it.reason() == Reason::Deadlock) {
+                    self.retry = plan.begun.map(|begun| (plan.script.clone(), begun.age));
+                }
+                if let Some(txn) = txn.filter(|_| finished.outcome() == Outcome::Undecided) {
+                    self.ask(txn, cx);
+                }
+                self.rest(cx);
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    fn handle_plan_timer(&mut self, token: u64, cx: &mut Context) {
+        let Some(plan) = &mut self.plan else { return };
+        if token == plan.tag + DAWDLED {
+            self.tag += 1;
+            plan.commit(self.tag, cx);
+        } else if token != plan.tag {
+        } else if let Ending::Die(_) = plan.script.ending {
+            cx.deeds.push(Deed::Die);
+        } else if plan.cancel(cx) {
+            self.rest(cx);
+        }
+    }
+
     fn handle_known(&mut self, known: Known, cx: &mut Context) {
         let txn = self.questions.remove(&known.tag).expect("one answer for each question");
         cx.truth.answer(txn, known.outcome(), cx.host);
@@ -310,7 +362,7 @@ impl Owner {
     }
 
     fn rest(&mut self, cx: &mut Context) {
-        self.current = None;
+        (self.current, self.plan) = (None, None);
         let rest = cx.dice.about(if self.insistent { ms(100) } else { cx.workload.rest });
         // Owners wake on a common beat, so that even a few of them meet.
         let beat_us = cx.workload.rest.as_micros().max(1) as u64;
@@ -329,6 +381,7 @@ impl Actor for Owner {
     }
 
     fn notice(&mut self, notice: Notice, cx: &mut Context) {
+        let Some(notice) = self.follow_plan(notice, cx) else { return };
         match notice {
             Notice::Begun(begun) => self.handle_begun(begun, cx),
             Notice::Returned(returned) => self.handle_returned(returned, cx),
@@ -352,6 +405,7 @@ impl Actor for Owner {
     fn timer(&mut self, token: u64, cx: &mut Context) {
         match &self.current {
             _ if token >= BY_TOKEN => self.courier.give_up(token, cx),
+            _ if self.plan.is_some() => self.handle_plan_timer(token, cx),
             None if token == RESTED => self.begin(cx),
             Some(current) if current.tag == token => match current.script.ending {
                 Ending::Die(_) => cx.deeds.push(Deed::Die),
@@ -377,21 +431,29 @@ impl Actor for Owner {
             cx.truth.abandon(begun.txn);
             cx.truth.disown_heir(begun.txn);
         }
+        self.plan
+            .take()
+            .and_then(|it| it.begun)
+            .into_iter()
+            .for_each(|it| cx.truth.abandon(it.txn));
         self.questions.clear();
     }
 
     fn awaited(&self) -> Vec<(TxnId, Time)> {
         let asked = self.current.as_ref().and_then(|it| it.begun.zip(it.commit_asked_at));
-        asked.map(|(begun, at)| (begun.txn, at)).into_iter().collect()
+        let planned = self.plan.as_ref().and_then(PlanTry::awaited);
+        asked.map(|(begun, at)| (begun.txn, at)).or(planned).into_iter().collect()
     }
 
     fn is_in_transaction(&self) -> bool {
-        self.current.is_some()
+        self.current.is_some() || self.plan.is_some()
     }
 
     fn unfinished(&self) -> Option<String> {
         if let Some(current) = &self.current {
             Some(format!("runs {:?}", current.begun.map(|begun| begun.txn)))
+        } else if let Some(plan) = &self.plan {
+            Some(format!("runs the plan {:?}", plan.begun.map(|begun| begun.txn)))
         } else if let Some(txn) = self.questions.values().next() {
             Some(format!("has no answer about {txn}"))
         } else {

@@ -50,6 +50,11 @@ pub enum Quirk {
     CallLate(JobId),
 }
 
+impl Quirk {
+    /// The detail of the abort that [`Self::Abort`] answers with.
+    pub const ABORT: &str = "it was told to";
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Ending {
     Commit,

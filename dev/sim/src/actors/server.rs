@@ -182,7 +182,7 @@ impl Server {
             (Some(abort), _) => abort.into(),
             (None, Some(Quirk::Abort)) => {
                 cx.truth.object(task.txn, Reason::Vetoed);
-                Abort::new(Reason::Vetoed, "it was told to").into()
+                Abort::new(Reason::Vetoed, Quirk::ABORT).into()
             }
             (None, _) => Answer::Reply(encode(&task.accesses)).into(),
         };

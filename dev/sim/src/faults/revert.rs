@@ -77,6 +77,7 @@ impl Moment {
         Some(match event {
             Event::Input(machine, _, Input::Request(_, request)) => match request {
                 Request::Call(_) | Request::Issue(_) => (Self::CallMade, *machine),
+                Request::Begin(begin) if begin.plan.is_some() => (Self::CallMade, *machine),
                 Request::Reply(_) | Request::Ballot(_) => (Self::Replied, *machine),
                 Request::Commit(_) | Request::Checkpoint(_) => (Self::CommitAsked, *machine),
                 _ => return None,
@@ -85,7 +86,7 @@ impl Moment {
                 let moment = match notice {
                     Notice::Begun(_) => Self::Begun,
                     Notice::Invoke(_) => Self::CallServed,
-                    Notice::Returned(_) => Self::ReplyShown,
+                    Notice::Returned(_) | Notice::PlanReport(_) => Self::ReplyShown,
                     Notice::Finished(_) => Self::OwnerTold,
                     Notice::End(_) => Self::ServerTold,
                     _ => return None,

@@ -11,8 +11,8 @@ use amalgam::{DAEMON_WAIT_MAX, RETRIES_QUEUED_MAX};
 use amalgam_core::Time;
 use amalgam_lab::trace::{End, Transaction};
 use amalgam_wire::{
-    Answer, NEVER_BEGUN, Outcome, Reason,
-    local::{Begin, Cancel, Commit, Notice},
+    Answer, NEVER_BEGUN, Outcome, Reason, TxnId,
+    local::{self, Begin, Cancel, Commit, Notice},
 };
 
 use super::{
@@ -38,6 +38,7 @@ pub struct Birthplace {
 struct Entry {
     steps: StepId,
     commits: bool,
+    is_plan: bool,
     retries: u32,
     timeout_ms: u32,
     age: Option<u64>,
@@ -53,7 +54,8 @@ impl Birthplace {
         let Transaction { at_us, end, retries, timeout_ms, .. } = *transaction;
         let (steps, commits, story) = (index as StepId, end == End::Commit, Story::default());
         self.due.push(Reverse((Time(START.0 + at_us), self.entries.len())));
-        self.entries.push(Entry { steps, commits, retries, timeout_ms, age: None, story });
+        let is_plan = transaction.planned_ops().is_some();
+        self.entries.push(Entry { steps, commits, is_plan, retries, timeout_ms, age: None, story });
     }
 
     pub fn is_done(&self) -> bool {
@@ -92,6 +94,8 @@ pub struct Owner {
     plan: Rc<Plan>,
     place: Rc<RefCell<Birthplace>>,
     tries: BTreeMap<u32, Try>,
+    /// The numbers of those that are plans, and have begun.
+    plans: BTreeMap<TxnId, u32>,
     /// As in the SDK, only so many retries ask to begin at once.
     retries: VecDeque<usize>,
     retries_asking: usize,
@@ -104,12 +108,13 @@ struct Try {
     asked_at: Time,
     walk: Option<Walk>,
     committing_since: Option<Time>,
+    reported_at: Option<Time>,
 }
 
 impl Owner {
     pub fn new(plan: Rc<Plan>, place: Rc<RefCell<Birthplace>>) -> Self {
-        let (tries, retries) = Default::default();
-        Self { plan, place, tries, retries, retries_asking: 0, last_try: 0, alarm: None }
+        let (tries, plans, retries) = Default::default();
+        Self { plan, place, tries, plans, retries, retries_asking: 0, last_try: 0, alarm: None }
     }
 
     fn begin_due(&mut self, cx: &mut Context) {
@@ -126,15 +131,24 @@ impl Owner {
             };
             let Entry { retries, timeout_ms, age, ref story, .. } = place.entries[index];
             let can_yield = Some(Transaction::can_yield(retries, story.aborts.len() as u32));
+            let Entry { steps, is_plan, .. } = place.entries[index];
+            let plan = is_plan.then(|| local::Plan { calls: self.plan.calls(steps), key: None });
             self.retries_asking += usize::from(age.is_some());
             self.last_try += 1;
-            let it = Try { index, asked_at: cx.now, walk: None, committing_since: None };
+            let it = Try {
+                index,
+                asked_at: cx.now,
+                walk: None,
+                committing_since: None,
+                reported_at: None,
+            };
             self.tries.insert(self.last_try, it);
             cx.send(Begin {
                 tag: Walk::tag(self.last_try, 0),
                 timeout_ms,
                 age,
                 can_yield,
+                plan: plan.map(Box::new),
                 ..Default::default()
             });
         }
@@ -163,7 +177,9 @@ impl Owner {
         let Some(it) = self.tries.remove(&Walk::number_in(tag)) else { return };
         let was_asking = it.walk.is_none() && self.place.borrow().entries[it.index].age.is_some();
         self.retries_asking -= usize::from(was_asking);
+        let was_plan = it.walk.as_ref().is_some_and(|walk| self.plans.remove(&walk.txn).is_some());
         if let Some(since) = it.committing_since {
+            let since = if was_plan { it.reported_at.unwrap_or(cx.now) } else { since };
             let story = &mut self.place.borrow_mut().entries[it.index].story;
             story.slowest_decision = story.slowest_decision.max(cx.now.since(since));
         } else if let Some(walk) = it.walk {
@@ -204,7 +220,18 @@ impl Actor for Owner {
                 self.retries_asking -= usize::from(entry.age.replace(begun.age).is_some());
                 entry.story.held_back += cx.now.since(it.asked_at);
                 let walk = it.walk.insert(Walk::new(number, begun.txn, None));
-                walk.start(&self.plan, entry.steps, cx);
+                if entry.is_plan {
+                    it.committing_since = Some(cx.now);
+                    self.plans.insert(begun.txn, number);
+                    cx.send(Commit { tag: begun.tag, txn: begun.txn });
+                } else {
+                    walk.start(&self.plan, entry.steps, cx);
+                }
+            }
+            // Its waits for locks are no part of the decision.
+            Notice::PlanReport(report) => {
+                let number = self.plans.get(&report.txn).expect("it has begun");
+                self.tries.get_mut(number).expect("it is not over").reported_at = Some(cx.now);
             }
             Notice::Returned(returned) => match returned.result.answer {
                 Some(Answer::Reply(_)) => self.proceed(returned.tag, cx),
@@ -233,6 +260,7 @@ impl Actor for Owner {
             self.place.borrow_mut().abort(cx.now, index, Reason::Failure);
         }
         self.retries_asking = 0;
+        self.plans.clear();
         for it in std::mem::take(&mut self.tries).into_values() {
             match it.committing_since.is_some() {
                 true => self.place.borrow_mut().end(cx.now, it.index, Ending::Unknown),

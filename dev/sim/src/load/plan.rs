@@ -3,7 +3,10 @@
 use std::{ops::Range, time::Duration};
 
 use amalgam_lab::trace::{Step, Trace};
-use amalgam_wire::{TxnId, local::Call};
+use amalgam_wire::{
+    TxnId,
+    local::{Call, PlannedCall},
+};
 use bytes::Bytes;
 
 use crate::actors::Context;
@@ -40,6 +43,24 @@ impl Plan {
 
     pub fn kind(&self, id: StepId) -> &Kind {
         &self.0[id as usize].1
+    }
+
+    /// The calls of a step and of all its parts, without those that servers make.
+    pub fn calls(&self, id: StepId) -> Vec<PlannedCall> {
+        match self.kind(id) {
+            Kind::Sequence(ids) | Kind::All(ids) => {
+                ids.clone().flat_map(|id| self.calls(id)).collect()
+            }
+            Kind::Sleep(_) => Vec::new(),
+            &Kind::Op { host, service, .. } => {
+                let payload = Bytes::copy_from_slice(&id.to_le_bytes());
+                vec![PlannedCall {
+                    host: Some(host.into()),
+                    service: service_name(service),
+                    payload,
+                }]
+            }
+        }
     }
 
     fn reserve(&mut self, count: usize, parent: Option<StepId>) -> Range<StepId> {

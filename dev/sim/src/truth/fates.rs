@@ -61,6 +61,8 @@ pub struct Attempt {
     /// When its owner asked to commit, cancelled, or was lost.
     pub(super) released_at: Option<Time>,
     pub(super) commit_asked: Option<Instant>,
+    /// It is a plan, whose owner has let its planner ask to commit.
+    may_commit: bool,
     /// The reasons that servers have given for aborting it.
     objections: Vec<Reason>,
     /// A server voted volatile or recoverable.
@@ -147,12 +149,24 @@ impl Truth {
         (attempt.commit_asked, attempt.released_at) = (Some(instant), Some(now));
     }
 
+    /// The owner of a plan has its id, and asks to commit.
+    pub fn allow_commit(&mut self, txn: TxnId) {
+        self.attempt(txn).may_commit = true;
+    }
+
+    /// A planner has every reply, and asks to commit.
+    pub fn commit_plan(&mut self, txn: TxnId) {
+        let may_commit = self.attempts[&txn].may_commit;
+        require!(self, may_commit, Answers, "the owner of {txn} could not ask for its outcome");
+        self.ask_commit(txn);
+    }
+
     /// The owner has cancelled, died or lost its daemon.
     pub fn abandon(&mut self, txn: TxnId) {
         let now = self.now;
         let attempt = self.attempt(txn);
         attempt.released_at.get_or_insert(now);
-        if attempt.commit_asked.is_none() {
+        if attempt.commit_asked.is_none() && !attempt.may_commit {
             self.note_fate(txn, false, Hearer::Owner);
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use amalgam_core::{Host, Input, Output, SessionId, Time, log::DiskRequest};
 use amalgam_wire::{
     Answer, HostId,
-    local::Notice,
+    local::{Finished, Notice, Request},
     peer::Message,
     replica::{Body, GroupMessage},
 };
@@ -16,6 +16,7 @@ use amalgam_wire::{
 use super::{
     Event, MachineId, ProcessId, RunId, World,
     network::{Network, Passage},
+    plans::{self, SentPlans},
 };
 use crate::{truth::require, world::trace};
 
@@ -34,6 +35,7 @@ pub struct Daemon {
     pub(super) peers: BTreeMap<HostId, MachineId>,
     pub(super) disk_work: BTreeMap<u64, DiskRequest>,
     inbox: Vec<Input>,
+    plans: SentPlans,
     turn_at: Option<Time>,
     busy_until: Time,
     idle_turns: u32,
@@ -50,6 +52,7 @@ impl Daemon {
             peers: BTreeMap::new(),
             disk_work: BTreeMap::new(),
             inbox: Vec::new(),
+            plans: SentPlans::default(),
             turn_at: None,
             busy_until: Time(0),
             idle_turns: 0,
@@ -75,6 +78,11 @@ impl World {
         let Some(old) = snapshot.daemon else { return };
         let mut daemon =
             Daemon { disk_work: old.disk_work, inbox: old.inbox, ..Daemon::new(old.host, run) };
+        if self.mix.workload.has_plans {
+            // A plan would begin by itself, under an id of the lost history. Only a revert's judges can follow that.
+            daemon.inbox.retain(|it| !matches!(it, Input::Request(_, Request::Begin(_))));
+            daemon.plans = old.plans;
+        }
         daemon.inbox.extend(old.sessions.into_keys().map(Input::Disconnected));
         for &number in daemon.disk_work.keys() {
             self.agenda.after(self.mix.speeds.fsync, Event::Disk(id, run, number));
@@ -151,11 +159,18 @@ impl World {
         }
         daemon.busy_until = now + cpu * daemon.inbox.len() as u32;
         let mut was_short = false;
+        let (has_plans, is_displaced) = (self.mix.workload.has_plans, !self.current.contains(&id));
+        let work = (&self.jobs, &self.mix.workload);
         for input in daemon.inbox.drain(..) {
+            if has_plans {
+                daemon.plans.note_input(&input, &daemon.host, &mut self.truth);
+            }
             daemon.host.handle(reading, input);
+            daemon.plans.note_begun((&daemon.host, is_displaced), work, &mut self.truth);
             was_short |= daemon.host.replicas().is_short_of_space();
         }
         daemon.host.flush(reading);
+        daemon.plans.note_begun((&daemon.host, is_displaced), work, &mut self.truth);
         let wake_at = daemon.host.wake_at();
         let spins = was_idle && wake_at.is_some_and(|at| at <= reading);
         daemon.idle_turns = if spins { daemon.idle_turns + 1 } else { 0 };
@@ -285,6 +300,12 @@ impl World {
             }
             Output::Notice(_, Notice::End(end)) if end.txn.birth == host && !end.committed => {
                 self.truth.doom(end.txn);
+            }
+            Output::Notice(_, Notice::PlanReport(it)) => plans::note_report(it, &mut self.truth),
+            Output::Notice(_, Notice::Finished(Finished { abort: Some(abort), .. }))
+                if self.mix.workload.has_plans =>
+            {
+                self.truth.judge_victim(&abort.cycle);
             }
             Output::Notice(_, Notice::Returned(returned)) => {
                 if let Some(Answer::Aborted(abort)) = &returned.result.answer {

@@ -7,6 +7,7 @@ mod daemon;
 mod kernel;
 mod machine;
 mod network;
+mod plans;
 mod post;
 mod process;
 mod snapshot;

@@ -28,7 +28,7 @@ impl Coordinator {
 
     /// What its owner is told as it begins it, or takes it over.
     pub fn begun(&self, tag: u64) -> Begun {
-        Begun { tag, txn: self.txn, age: self.age, timeout_ms: None, receipt: self.receipt }
+        Begun { tag, txn: self.txn, age: self.age, receipt: self.receipt, ..Begun::default() }
     }
 
     /// The owner is about to make a call. The number must be drawn before that call's proof, so that no other

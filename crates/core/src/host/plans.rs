@@ -1,0 +1,37 @@
+//! Joins [plans](crate::plans) to the rest of the host.
+
+use amalgam_wire::TxnId;
+
+use super::Host;
+use crate::{SessionId, plans::Step};
+
+impl Host {
+    /// The plans that have begun and not ended, each with its owner and the tag of its request to begin.
+    pub fn running_plans(&self) -> impl Iterator<Item = (SessionId, u64, TxnId)> {
+        self.plans.running()
+    }
+
+    /// Lets the planners take one step, or hear one answer. False if they have neither.
+    pub(super) fn advance_plans(&mut self) -> bool {
+        let Self { cx, txns, plans, routes, .. } = self;
+        let Some((planner, step)) = plans.poll_step() else {
+            let notice = cx.out.poll_for_planner();
+            return notice.map(|it| plans.handle_notice(&mut cx.out, it)).is_some();
+        };
+        match step {
+            Step::ProveId { tag, txn } => txns.prove_id(&mut cx.for_txns(), planner, tag, txn),
+            Step::Call(call) => {
+                if let Some(call) = routes.resolve(cx, txns, planner, call) {
+                    self.make_call(planner, call, None);
+                }
+            }
+            Step::Fail(txn, abort) => txns.fail(&mut cx.for_txns(), txn, abort),
+            Step::End(request) => {
+                let ended = txns.handle_request(&mut cx.for_txns(), planner, *request);
+                assert!(ended.is_ok(), "neither a Commit nor a Cancel can break the protocol");
+            }
+            Step::Leave => txns.handle_disconnected(&mut cx.for_txns(), planner, None),
+        }
+        true
+    }
+}

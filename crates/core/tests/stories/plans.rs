@@ -1,0 +1,94 @@
+//! Plans: the calls leave at once, and nothing commits before the owner could ask for the outcome.
+
+use amalgam_core::Placement;
+use amalgam_wire::{
+    Outcome, Reason, TxnId, Vote,
+    local::{Begin, Cancel, Commit, Notice, Plan, PlannedCall},
+};
+
+use crate::stage::{Process, Stage, hears};
+
+/// An owner on host 0, and stores on hosts 6 and 7, which are not among its guardians.
+fn start() -> (Stage, Process, [Process; 2]) {
+    let mut stage = Stage::with(12, |it| it.placement = Placement::ring(12, 6));
+    let (owner, stores) = (stage.owner(0), [6, 7].map(|host| stage.server(host, "store")));
+    stage.warm_up(owner, &stores);
+    (stage, owner, stores)
+}
+
+fn send_plan(stage: &mut Stage, owner: Process) {
+    let call = |host| PlannedCall { host: Some(host), service: "store".into(), payload: "".into() };
+    let plan = Some(Plan { calls: vec![call(6), call(7)], key: None }.into());
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, plan, ..Begin::default() });
+}
+
+fn proved_id(stage: &mut Stage, owner: Process) -> TxnId {
+    let begun = hears!(stage, owner, Begun);
+    assert_eq!(begun.is_plan_proved, Some(true));
+    begun.txn
+}
+
+fn write(stage: &mut Stage, store: Process, txn: TxnId) {
+    stage.offer(store, txn, Vote::Recoverable);
+    let call = hears!(stage, store, Invoke).call;
+    stage.reply(store, call);
+}
+
+#[test]
+fn a_plan_commits_only_when_its_owner_has_asked_and_sends_its_replies_ahead_of_the_decision() {
+    let (mut stage, owner, stores) = start();
+    send_plan(&mut stage, owner);
+    let txn = proved_id(&mut stage, owner);
+    stores.into_iter().for_each(|store| write(&mut stage, store, txn));
+    stage.pass_ms(100);
+    assert_eq!((stage.next(owner), stage.outcome(9, txn)), (None, Outcome::Undecided));
+
+    stage.lose(|from, _, _| from == 0);
+    stage.ask(owner, Commit { tag: 2, txn });
+    assert_eq!(hears!(stage, owner, PlanReport).replies.len(), 2);
+    assert_eq!(stage.next(owner), None);
+    stage.deliver_lost();
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_eq!(stores.map(|store| stage.ended(store)), [true; 2]);
+}
+
+#[test]
+fn a_plans_calls_leave_before_its_id_is_proved_and_that_is_shown_only_then() {
+    let (mut stage, owner, stores) = start();
+    stage.lose(|from, to, _| from == 0 && to < 6);
+    send_plan(&mut stage, owner);
+    assert!(stores.into_iter().all(|it| matches!(stage.next(it), Some(Notice::Invoke(_)))));
+    assert_eq!(stage.next(owner), None);
+    stage.deliver_lost();
+    proved_id(&mut stage, owner);
+}
+
+#[test]
+fn a_machine_that_is_rolled_back_proves_the_id_of_no_plan() {
+    let ((mut stage, owner, stores), (snapshot, ..)) = (start(), start());
+    stage.transact(owner, &stores);
+    stage.pass_ms(1000);
+    stage.set_back(0, snapshot);
+    send_plan(&mut stage, owner);
+    stage.pass_ms(12_000);
+    let heard = stage.next(owner);
+    assert!(!matches!(heard, Some(Notice::Begun(it)) if it.is_plan_proved()), "{heard:?}");
+}
+
+#[test]
+fn only_its_owner_ends_a_plan_and_nobody_adds_a_call_to_it() {
+    let (mut stage, owner, stores) = start();
+    let stranger = stage.owner(0);
+    send_plan(&mut stage, owner);
+    let txn = proved_id(&mut stage, owner);
+    stores.into_iter().for_each(|store| write(&mut stage, store, txn));
+    stage.ask(stranger, Cancel { txn });
+    stage.ask(stranger, Commit { tag: 2, txn });
+    hears!(stage, stranger, Refused);
+    stage.send_call(owner, None, txn, stores[0]);
+    assert_eq!((stage.returned(owner), stage.next(stores[0])), (Err(Reason::Failure), None));
+
+    stage.ask(owner, Commit { tag: 2, txn });
+    hears!(stage, owner, PlanReport);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+}
