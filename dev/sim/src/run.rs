@@ -91,7 +91,8 @@ pub const VETOES: u64 = 1 << 46;
 pub const UNTUNED: u64 = 1 << 47;
 
 /// With this bit the operator has said that no machine is rolled back, so most proofs are skipped. The word is taken back
-/// before a machine is set back, but with [`REVERT`] it is false. Replaced machines wake up in spite of it.
+/// before a machine is set back, but with [`REVERT`] it is false. Replaced machines wake up in spite of it, and may then
+/// show a stale value to an owner that neither commits nor confirms.
 pub const NEVER_ROLLED_BACK: u64 = 1 << 48;
 
 /// What came of one seed.

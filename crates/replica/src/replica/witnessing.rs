@@ -17,7 +17,12 @@
 
 use std::time::Duration;
 
-use amalgam_wire::record::{Pledge, Witnesses};
+use amalgam_wire::{
+    HostId,
+    record::{Pledge, Record, Witnesses},
+    replica::Batch,
+};
+use prost::Message;
 
 use super::{OWN, Quorums, Replicas, Ticket, Turn, group::Group, writer::Writer};
 use crate::{Config, Time};
@@ -209,6 +214,17 @@ fn force_pledge(what: &[u8], writer: &mut Writer) -> Ticket {
 }
 
 impl Replicas {
+    /// Whether this group's ward may be skipping proofs, by all that this replica holds. A ward that is paused may not
+    /// have said that its last entries are committed, so those count too.
+    pub fn shows_skipped_proofs(&self, group: HostId) -> bool {
+        let mut stores = self.groups.iter().map(|group| &group.store);
+        let Some(store) = stores.find(|store| store.group == group) else { return false };
+        let batches = store.unapplied().filter_map(|entry| Batch::decode(entry.batch).ok());
+        let mut records = batches.flat_map(|batch| batch.records).filter_map(|frame| frame.record);
+        store.ledger.witnesses().is_some_and(Witnesses::skips_proofs)
+            || records.any(|it| matches!(it, Record::Witnesses(it) if it.skips_proofs()))
+    }
+
     /// What the witnesses in this host's ledger say of their term.
     ///
     /// A proof was in a quorum. Those who remember must share two replicas with it, since one may have been rolled

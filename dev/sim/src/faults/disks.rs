@@ -220,6 +220,7 @@ impl World {
         if restarts || !is_past_gate {
             self.nemesis.contested.insert(host);
         }
+        self.note_replacement(id);
         self.add_machine(host, MemoryStorage::new(), roles);
         self.machines[self.current[host as usize]].soundness = Soundness::Spoilt;
         if restarts { self.cut_power(id, until) } else { self.pause_machine(id, until) }

@@ -4,7 +4,7 @@
 use super::{Action, fleet::SPREAD_MS};
 use crate::{
     dice::ms,
-    world::{Event, World, trace},
+    world::{Event, Machine, MachineId, World, trace},
 };
 
 impl World {
@@ -25,6 +25,17 @@ impl World {
         self.run_until(self.now() + span);
         self.set_word(false);
         self.run_until(self.now() + ms(SPREAD_MS));
+    }
+
+    /// This machine is replaced, and will run on. If it skips proofs, or may yet, the word is false.
+    pub(super) fn note_replacement(&mut self, id: MachineId) {
+        let Machine { host, daemon, .. } = &self.machines[id];
+        let may_get_word = self.has_word() || self.mix.weather.word_gap.is_some();
+        if daemon.as_ref().is_some_and(|it| it.host.replicas().shows_skipped_proofs(*host))
+            || may_get_word && self.nemesis.contested.contains(host)
+        {
+            self.truth.replaced_against_the_word.insert(*host);
+        }
     }
 
     /// The word stands for three times as long as it is withdrawn. This is no fault, and excuses no failure.

@@ -23,7 +23,12 @@ mod reverts;
 mod views;
 mod waits;
 
-use std::{cell::OnceCell, collections::BTreeMap, fmt, time::Duration};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
 
 use amalgam_core::Time;
 use amalgam_wire::{HostId, Token, TxnId};
@@ -106,6 +111,8 @@ pub struct Truth {
     pub retention: Duration,
     /// Whether the hosts have room for only a few transactions.
     pub crowded: bool,
+    /// The hosts whose old machines run on, although the operator has said that replaced machines are off.
+    pub replaced_against_the_word: BTreeSet<HostId>,
     pub lineage: lineage::Lineage,
     instant: Instant,
     /// Only the first, since the rest may follow from it.

@@ -73,7 +73,7 @@ impl Handlers {
 impl Truth {
     /// The owner is handed a reply with these accesses.
     pub fn show(&mut self, txn: TxnId, accesses: impl Iterator<Item = AccessId> + Clone) {
-        self.judge_freshness(txn, accesses.clone());
+        self.judge_freshness(txn, accesses.clone().filter(|&id| !self.rests_on_false_word(id)));
         let attempt = self.attempt(txn);
         attempt.shown.extend(accesses.clone());
         attempt.accesses.extend(accesses);
@@ -150,6 +150,12 @@ impl Truth {
     fn may_see_a_mix(&self, txn: TxnId, path: &[HostId], known: &[AccessId]) -> bool {
         let until = known.iter().map(|&id| self.cells[id].at).max().unwrap_or(0);
         self.passes_reverted_machine(txn, path, until)
+    }
+
+    /// Such a value may be stale. It must still be part of one state, and must never be confirmed or committed.
+    fn rests_on_false_word(&self, id: AccessId) -> bool {
+        self.replaced_against_the_word.contains(&self.cells[id].cell.store.host)
+            && self.has_read_old_copy(&[id])
     }
 
     fn has_read_old_copy(&self, accesses: &[AccessId]) -> bool {
