@@ -194,6 +194,9 @@ impl Fleet {
             "host {host} has never run; `amalgam fleet add` it again, or remove it"
         );
         ensure!(!self.has_left_no_trace(host), without_a_trace(host));
+        if !is_off {
+            self.ensure_old_machine_needs_proofs(host)?;
+        }
         self.ensure_free(address, Some(host))?;
         self.ensure_own_domain(host, address, &self.cluster.hosts)
     }

@@ -1,7 +1,7 @@
 //! Changes the setting that belongs to the whole fleet. Hosts of the previous release take that change too, and so do
 //! daemons that wait for it.
 
-use amalgam_daemon::rollback_risk;
+use amalgam_daemon::{NEVER_ROLLED_BACK, rollback_risk};
 use amalgam_wire::{HostId, fleet::Configure};
 use anyhow::{Result, bail};
 
@@ -33,6 +33,21 @@ impl Fleet {
             bail!("another operator has changed the setting at the same time");
         }
         Ok(self.cluster.present().filter(|&it| self.reply(it).is_none()).collect())
+    }
+
+    /// A machine that skips proofs would go on answering from its old data. It may have missed that the word was taken back.
+    pub(super) fn ensure_old_machine_needs_proofs(&self, host: HostId) -> Result<()> {
+        let why = if self.cluster.machines_are_never_rolled_back() {
+            format!("the fleet has {NEVER_ROLLED_BACK} = true")
+        } else if self.replicas().any(|(_, it)| it.group == host && it.skips_proofs()) {
+            format!("host {host} fell silent while the fleet had {NEVER_ROLLED_BACK} = true")
+        } else {
+            return Ok(());
+        };
+        bail!(
+            "{why}, so the old machine of host {host} could wake up and answer from old data. Turn \
+             it off for good, and then say --old-machine-is-off"
+        )
     }
 
     fn ensure_safe_without_word(&self) -> Result<()> {

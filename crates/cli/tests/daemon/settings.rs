@@ -122,3 +122,16 @@ fn a_host_that_is_added_or_replaced_begins_with_the_word_on_rollbacks() {
     fleet(cluster.directory(), "replace 3 --old-machine-is-off");
     assert!(has_word(&cluster.layout().host(3)) && has_word(&cluster.layout().host(4)));
 }
+
+#[test]
+fn a_machine_that_may_skip_proofs_is_replaced_only_on_the_word_that_it_is_off() {
+    let cluster = Fixture::busy(4);
+    let directory = cluster.directory();
+    fleet(directory, &format!("set {ON}"));
+    eventually(|| cluster.try_deposit(0, &[3]));
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    refused(directory, "replace 3", "the fleet has machines_are_never_rolled_back = true");
+    fleet(directory, &format!("set {OFF}"));
+    refused(directory, "replace 3", "host 3 fell silent while the fleet had");
+    fleet(directory, "replace 3 --old-machine-is-off");
+}

@@ -76,6 +76,7 @@ fn replicas(host: &Host) -> Vec<Replica> {
     let replica = |report: amalgam_core::replica::Report| Replica {
         state: host.replicas().state(report.roster.group),
         may_have_outside_state: host.replicas().may_have_outside_state(report.roster.group),
+        skips_proofs: host.replicas().shows_skipped_proofs(report.roster.group).then_some(true),
         servers_with_data: with_data(report.roster.group)
             .take(SERVERS_LISTED_MAX)
             .cloned()

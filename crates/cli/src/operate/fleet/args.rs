@@ -73,7 +73,8 @@ pub(super) enum Command {
         #[arg(long)]
         address: Option<Address>,
         /// You know that the old machine is off, and stays so. Otherwise all who share a log with
-        /// it must answer, since it could go on with those that do not
+        /// it must answer, since it could go on with those that do not. A fleet with
+        /// machines_are_never_rolled_back always needs this
         #[arg(long)]
         old_machine_is_off: bool,
         /// An amalgam.toml to take its options from [default: the last copy of its own, or else what
