@@ -80,6 +80,11 @@ def gaps(start, end, excused):
         start = max(start, high)
 
 
+def word(header):
+    """The options for `init` or `replay`, if the fleet of this trace is never rolled back."""
+    return ["--set", "machines_are_never_rolled_back=true"] if header.get("never_rolled_back") else []
+
+
 def roster(shown, at_us):
     """The history's line for the groups that a `fleet` command has printed."""
     return {"groups": {str(group["ward"]): group["members"] for group in shown["groups"]}, "at_us": at_us}

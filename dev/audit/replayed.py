@@ -6,7 +6,7 @@ import subprocess
 import threading
 import time
 
-from record import SECOND, read_lines, roster, write_lines
+from record import SECOND, read_lines, roster, word, write_lines
 from scenarios import SCENARIOS
 from traffic import Trace
 
@@ -21,7 +21,7 @@ def replicas(header):
 
 def replay(binary, lines, directory, *options):
     if "--cluster" not in options:
-        options = *options, "--replicas", replicas(lines[0])
+        options = *options, "--replicas", replicas(lines[0]), *word(lines[0])
     trace, history = directory / "trace", directory / "history"
     write_lines(trace, lines)
     notes_groups = lines[0]["hosts"] > 4 and not lines[0].get("fleet_changes")  # Then the operator notes them.
@@ -74,7 +74,7 @@ def play(binary, scenario, seed, directory):
         return trace.lines(), replay(binary, trace.lines(), directory, *options)
     fleet, hosts, orders = directory / "fleet", len(trace.hosts), []
     init = "init" if replicas(trace.header) in ("4", "6") else "init-old-size"
-    subprocess.run([binary, init, "--dir", fleet, "--hosts", str(hosts), "--replicas", replicas(trace.header)], check=True, capture_output=True)
+    subprocess.run([binary, init, "--dir", fleet, "--hosts", str(hosts), "--replicas", replicas(trace.header), *word(trace.header)], check=True, capture_output=True)
     for config in fleet.glob("host-*/amalgam.toml"):
         config.write_text(config.read_text() + trace.header.get("settings", ""))
     if "settings" in trace.header:

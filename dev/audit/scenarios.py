@@ -721,3 +721,20 @@ add_storm(5, 23, 800, 8)
 add_storm(12, 23, 1200, 12)
 add_storm(12, 23, 1200, 12, replicas=6)
 add_storm(40, 17, 1600, 20)
+
+
+def play_without_proofs(name):
+    def make(seed, groups):
+        trace = SCENARIOS[name](seed, groups)
+        trace.header["never_rolled_back"] = True
+        return trace
+
+    SCENARIOS[f"{name}_without_proofs"] = make
+
+
+for each in (
+    "healthy_contention cycles cycles_across_a_partition birth_hosts_lost no_majority fleet_power_loss bad_disks participants_forget"
+    " birth_host_and_participant_lost readers_outlive_their_locks restarts_in_doubt forgotten_locks doomed_readers news_is_held_up"
+    " volatile_only hail guardians_move_in_a_storm storm_12_with_6_replicas"
+).split():
+    play_without_proofs(each)

@@ -14,7 +14,7 @@ import tomllib
 from collections import defaultdict
 from pathlib import Path
 
-from record import SECOND, cell, committed, every_step, name, roster
+from record import SECOND, cell, committed, every_step, name, roster, word
 
 from . import isolation, named
 from .postgres import Postgres
@@ -147,7 +147,7 @@ class Cluster:
         founders = self.header.get("founders", self.header["hosts"])
         replicas = self.header.get("replicas", min(4, founders))
         init = "init" if replicas in (4, 6) else "init-old-size"
-        await self.amalgam(init, "--dir", self.root / "fleet", "--hosts", founders, "--replicas", replicas)
+        await self.amalgam(init, "--dir", self.root / "fleet", "--hosts", founders, "--replicas", replicas, *word(self.header))
         if any(service.get("tower") for service in self.services):
             self.rust_owners = subprocess.Popen([self.tower_cells, self.root, json.dumps(self.services)])
         await asyncio.gather(*map(self.boot, range(founders)))

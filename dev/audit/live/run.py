@@ -6,7 +6,7 @@ import os
 import shutil
 
 from . import alerts, bad_moments, by_the_book, counters, gone_back, hazards, isolation, lost_memory, odd_requests, own_servers, packaging, reverts  # noqa: F401 (they add their scenarios)
-from . import backups, commands, failover, gateways, roll_calls, six_replicas, store_features, upgrades  # noqa: F401
+from . import backups, commands, failover, gateways, roll_calls, six_replicas, store_features, upgrades, without_proofs  # noqa: F401
 from .cluster import Cluster
 from .player import Player
 from .scenarios import SCENARIOS

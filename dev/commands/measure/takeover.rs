@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use amalgam_daemon::setup::Assignment;
 use amalgam_lab::{
     check::check,
     history::{FaultKind, History},
@@ -34,6 +35,9 @@ pub struct Args {
     /// Replicas of each host's log [default: 6, or at most 4 with fewer hosts]
     #[arg(long)]
     replicas: Option<u32>,
+    /// A setting of the cluster, as for `init`. May be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Assignment>,
     /// Only this kind of fault
     #[arg(long, value_parser = KINDS.map(|(name, _)| name))]
     only: Option<String>,
@@ -47,6 +51,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let workload = Workload::new(args.hosts, args.services, rate, 1.0, args.seed);
     let options = Options {
         replicas: args.replicas,
+        set: args.set,
         peak_rate: rate,
         note_groups: true,
         ..Options::default()

@@ -112,3 +112,15 @@ fn a_short_chaos_keeps_every_promise() {
         succeeded(amalgam(directory.path(), &args).output().unwrap());
     }
 }
+
+#[test]
+fn a_short_chaos_without_proofs_keeps_every_promise() {
+    let directory = tempfile::tempdir().unwrap();
+    for (seed, replicas, standbys) in [(1, 4, 0), (2, 6, 0), (3, 6, 2)] {
+        let args = format!(
+            "chaos --seed {seed} --replicas {replicas} --hosts 6 --services 3 --rate 150 --seconds 10 --data . \
+             --standbys {standbys} --set machines_are_never_rolled_back=true"
+        );
+        succeeded(amalgam(directory.path(), &args).output().unwrap());
+    }
+}
