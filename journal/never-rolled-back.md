@@ -12,7 +12,7 @@ breaking the second promise. `init --replicas 3` made such a fleet and printed a
 | **Four or six. Fewer need the operator's word, or with three a VM generation** | Every fleet that runs is safe under assumptions that somebody has stated | One more flag, and one upgrade step |
 
 The word is `machines_are_never_rolled_back`: no machine is reverted with its memory or cloned while it runs, and a replaced machine is really off. That is the fault model of FoundationDB, CockroachDB
-and etcd. It could also spare the proofs of returns, which in an unsafe ablation on twelve machines took 55 TCP segments a transaction to 20. That is not built, so today it gains no speed.
+and etcd. It also [spares most proofs](commit-without-proofs.md).
 
 ## Where the word lives
 It belongs to the fleet, since one host's commits rest on other hosts' machines. A key under `[settings]` would let hosts disagree, and release 0.3.0 refuses a config with an unknown key, so nobody could go back.

@@ -16,7 +16,7 @@ Each was added for one bug, and each put a force or a round trip under the locks
 | **Prove each return from the guardians' memory, and put the redo in the decision** | Chosen. Only other machines can notice a rollback, and their memory is enough for that. Disks are needed once, for the decision |
 
 The last two differ in one choice, in `txn/proofs.rs`: a return is forced whenever memory cannot prove it. We wrote both at once, so forcing every return was not measured by itself.
-A mode that skips the proofs was not built.
+[A mode that skips the proofs](commit-without-proofs.md) came later.
 
 ## What went, and what came
 Pledges before messages, polls before calls, leases, eras, vouchers, briefs, orphans, learners and trust records are gone. Proofs, accounts of calls, news and the gap take their place.

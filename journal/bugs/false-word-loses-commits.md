@@ -30,4 +30,5 @@ They stay, since each is asked for by name, and since the only other way on, `re
 
 ## Tests
 `a_survivor_that_is_cut_off_with_the_operator_cannot_tell_that_its_log_still_works` and `a_false_word_that_members_are_off_lets_a_ward_that_is_set_back_commit_with_them` play the bound. So do `a_ward_of_three_replicas_that_is_set_back_against_the_word_forces_with_a_laggard` and `a_rollback_against_the_word_goes_unreported_if_a_guardian_of_three_had_only_just_returned`, for the word on rollbacks.
+Since that word [spares proofs](../commit-without-proofs.md), a rollback against it can lose commits with any number of replicas: `a_revert_breaks_promises_if_the_operator_has_ruled_it_out`.
 `a_host_that_only_the_operator_misses_is_not_taken_for_dead` and `a_log_is_not_given_up_while_a_host_outside_its_group_reaches_its_members` pass.

@@ -159,7 +159,7 @@ fn a_host_that_restarts_without_the_word_fences_the_votes_that_it_gave_with_it()
     assert_finds(&mut stage, &[txn]);
 }
 
-/// The guardians have begun a new term, and the host has not noticed. It has lost nothing, so it needs no fence.
+/// The guardians have begun a new term, and the host has not noticed. Unless it restarts, it needs no fence.
 #[test]
 fn a_vote_of_a_host_that_has_been_taken_over_unawares_is_never_lost() {
     for restarts in [false, true] {
