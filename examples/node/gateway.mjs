@@ -18,13 +18,15 @@ const STATUSES = new Map([
 
 /** The gateway's error. A handler throws one with `error: "rejected"` to turn its call down. */
 export class Problem extends Error {
-  /** @param {{error: string, message: string, retry?: boolean, reason?: string, id?: string}} body */
-  constructor({ error, message, retry = false, reason, id }) {
+  /** @param {{error: string, message: string, retry?: boolean, reason?: string, id?: string,
+   *   plan_call?: number}} body */
+  constructor({ error, message, retry = false, reason, id, plan_call }) {
     super(message);
     this.error = error;
     this.retry = retry;
     this.reason = reason;
     this.id = id;
+    this.plan_call = plan_call;
   }
 }
 

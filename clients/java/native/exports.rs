@@ -12,12 +12,12 @@ use std::{
     time::Duration,
 };
 
-use amalgam::{Abort, Error, Host, TxnId};
+use amalgam::{Abort, Error, Host, Once, TxnId};
 use futures::FutureExt;
 use jni::{
     JNIEnv,
-    objects::{JByteArray, JClass, JObject, JString, JThrowable},
-    sys::{jboolean, jbyteArray, jint, jlong, jstring},
+    objects::{JByteArray, JClass, JIntArray, JObject, JObjectArray, JString, JThrowable},
+    sys::{jboolean, jbyteArray, jint, jlong, jobjectArray, jstring},
 };
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -25,6 +25,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::{
     Task,
     owner::Owner,
+    plans,
     resource::{Prepared, Resource, failure},
     suspensions::Suspensions,
     upcalls::Manager,
@@ -84,15 +85,39 @@ fn throw(env: &mut JNIEnv, error: &Thrown) -> jni::errors::Result<()> {
         Some(refusal) if refusal.is_over_limit() => ("overload", refusal.to_string()),
         _ => ("other", error.to_string()),
     };
+    let plan_call = match error.downcast_ref() {
+        Some(Error::Aborted(Abort { plan_call: Some(place), .. })) => {
+            place.saturating_add(1) as jint
+        }
+        _ => 0,
+    };
     let (kind, text) = (env.new_string(kind)?, env.new_string(text)?);
-    let signature = "(Ljava/lang/String;Ljava/lang/String;)Lamalgam/AmalgamException;";
-    let arguments = [(&kind).into(), (&text).into()];
+    let signature = "(Ljava/lang/String;Ljava/lang/String;I)Lamalgam/AmalgamException;";
+    let arguments = [(&kind).into(), (&text).into(), plan_call.into()];
     let exception = env.call_static_method("amalgam/Native", "exception", signature, &arguments)?;
     env.throw(JThrowable::from(exception.l()?))
 }
 
 fn text(env: &mut JNIEnv, string: &JString) -> jni::errors::Result<String> {
     env.get_string(string).map(String::from)
+}
+
+/// The label and the traceparent may be null.
+fn host_with(
+    env: &mut JNIEnv,
+    host: jlong,
+    timeout_ms: jlong,
+    label: &JString,
+    traceparent: &JString,
+) -> Result<Host, Thrown> {
+    let mut host = HOSTS.get(host)?.0.with_timeout(Duration::from_millis(timeout_ms.try_into()?));
+    if !label.is_null() {
+        host = host.with_label(text(env, label)?);
+    }
+    if !traceparent.is_null() {
+        host = host.with_traceparent(text(env, traceparent)?);
+    }
+    Ok(host)
 }
 
 /// `AmalgamTransaction.prepare` gives the vote of the resource. It keeps what it throws, for its caller.
@@ -114,6 +139,7 @@ fn prepare(env: &mut JNIEnv, transaction: &JObject, index: usize) -> Result<Prep
 /// Defines native methods whose errors become exceptions.
 macro_rules! export {
     ($(fn $name:ident($env:ident $(, $argument:ident: $type:ty)*) -> $result:ty $body:block)*) => {$(
+        #[allow(non_snake_case, reason = "Java names it")]
         #[unsafe(export_name = concat!("Java_amalgam_Native_", stringify!($name)))]
         extern "system" fn $name<'j>(
             mut env: JNIEnv<'j>,
@@ -159,16 +185,28 @@ export! {
         env, host: jlong, timeout_ms: jlong, age: jlong, can_yield: jboolean,
         label: JString, traceparent: JString
     ) -> jlong {
-        let mut host = HOSTS.get(host)?.0.with_yielding(can_yield != 0);
-        if !label.is_null() {
-            host = host.with_label(text(env, &label)?);
-        }
-        if !traceparent.is_null() {
-            host = host.with_traceparent(text(env, &traceparent)?);
-        }
-        let host = host.with_timeout(Duration::from_millis(timeout_ms.try_into()?));
+        let host = host_with(env, host, timeout_ms, &label, &traceparent)?;
+        let host = host.with_yielding(can_yield != 0);
         let txn = wait(host.begin_aged(age.try_into().ok()))?;
         Ok(OWNERS.add(Owner::new(host, txn)))
+    }
+
+    fn runPlan(
+        env, host: jlong, timeout_ms: jlong, label: JString, traceparent: JString,
+        hosts: JIntArray, services: JObjectArray, requests: JObjectArray,
+        key: JByteArray, key_host: jint, key_store: JString, keep_ms: jlong
+    ) -> jobjectArray {
+        let host = host_with(env, host, timeout_ms, &label, &traceparent)?;
+        let plan = plans::read(env, &hosts, &services, &requests)?;
+        let committed = if key.is_null() {
+            wait(host.run_plan(&plan))?
+        } else {
+            let (key, store) = (env.convert_byte_array(&key)?, text(env, &key_store)?);
+            let once = Once::new(key, (key_host.try_into()?, &store));
+            let once = once.with_keep(Duration::from_millis(keep_ms.try_into()?));
+            wait(host.run_plan_once(&once, &plan))?
+        };
+        Ok(plans::write(env, committed)?.into_raw())
     }
 
     fn id(env, owner: jlong) -> jstring {

@@ -10,6 +10,7 @@
 
 mod exports;
 mod owner;
+mod plans;
 mod recovery;
 mod resource;
 mod suspensions;

@@ -37,6 +37,8 @@ def test_the_guide_is_true(cluster: Cluster, host: Host) -> None:
     assert stock() == ["93", "7"]
     run("unload.py")
     assert stock() == ["93", "307"]
+    run("swap.py")
+    assert stock() == ["90", "310"]
 
     start("berths")
     once(host, 1, "berths", "north")

@@ -27,6 +27,9 @@ pub struct Problem {
     /// Only with a deadlock: the cycle of waits, starting at this transaction.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     cycle: Vec<Wait>,
+    /// Only with a plan that has aborted: the place, from 0, of the call that was rejected or has led to that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    plan_call: Option<u32>,
     /// Only with `unknown`: the transaction whose outcome to ask for.
     #[serde(skip_serializing_if = "Option::is_none")]
     id: Option<String>,
@@ -99,12 +102,12 @@ impl Failure {
     }
 
     fn new(status: StatusCode, error: Kind, message: String) -> Self {
-        let (retry, reason, cycle, id) = Default::default();
-        Self(status, Problem { error, message, retry, reason, cycle, id })
+        let (retry, reason, cycle, plan_call, id) = Default::default();
+        Self(status, Problem { error, message, retry, reason, cycle, plan_call, id })
     }
 
     fn aborted(abort: Abort, retry: bool) -> Self {
-        let reason = Some(abort.reason().into());
+        let (reason, plan_call) = (Some(abort.reason().into()), abort.plan_call);
         let cycle = abort.cycle.into_iter().map(|wait| Wait {
             waiter: wait.waiter.to_string(),
             host: wait.host,
@@ -112,7 +115,7 @@ impl Failure {
             key: wait.key.into(),
         });
         let Self(status, problem) = Self::new(StatusCode::CONFLICT, Kind::Aborted, abort.detail);
-        Self(status, Problem { retry, reason, cycle: cycle.collect(), ..problem })
+        Self(status, Problem { retry, reason, cycle: cycle.collect(), plan_call, ..problem })
     }
 }
 

@@ -57,6 +57,11 @@ pub use self::{
 #[doc = include_str!("../../../docs/guide.md")]
 struct Guide;
 
+/// Has the tests compile the code of the page on hot keys.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/hot-keys.md")]
+struct HotKeys;
+
 /// Has the tests compile the tutorial's code.
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/tutorial.md")]

@@ -1,6 +1,8 @@
 //! Owners that send plans, under every kind of fault.
 
-use amalgam_sim::{AMNESIA, Campaign, DEFAULTS, FAILOVER, LAST_CALLS, PLANS, REVERT, VETOES};
+use amalgam_sim::{
+    AMNESIA, Campaign, DEFAULTS, FAILOVER, LAST_CALLS, NEVER_ROLLED_BACK, PLANS, REVERT, VETOES,
+};
 
 fn run(bits: u64, seeds: u64) -> Campaign {
     let first = PLANS | bits;
@@ -14,6 +16,7 @@ fn run(bits: u64, seeds: u64) -> Campaign {
 fn plans_break_no_promise_under_faults() {
     run(DEFAULTS, 200);
     run(LAST_CALLS, 100);
+    run(NEVER_ROLLED_BACK, 100);
 }
 
 #[test]

@@ -2,6 +2,7 @@ package amalgam;
 
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** The transaction is aborted, and leaves no trace. */
 public final class AbortedException extends AmalgamException {
@@ -9,9 +10,17 @@ public final class AbortedException extends AmalgamException {
 
   private final Reason reason;
 
+  /** Counted from 1, so that 0 stands for none. */
+  private final int planCall;
+
   AbortedException(Reason reason, String message, Throwable cause) {
+    this(reason, message, cause, 0);
+  }
+
+  AbortedException(Reason reason, String message, Throwable cause, int planCall) {
     super(message, cause);
     this.reason = reason;
+    this.planCall = planCall;
   }
 
   static AbortedException of(Reason reason, String detail, Throwable cause) {
@@ -32,5 +41,10 @@ public final class AbortedException extends AmalgamException {
   /** Why it was aborted. */
   public Reason reason() {
     return reason;
+  }
+
+  /** In a plan: the place, from 0, of the call that was rejected, or has led to this abort. */
+  public OptionalInt planCall() {
+    return planCall == 0 ? OptionalInt.empty() : OptionalInt.of(planCall - 1);
   }
 }

@@ -93,6 +93,19 @@ public final class Amalgam implements AutoCloseable {
   }
 
   /**
+   * Makes all of a plan's calls at once, and commits them as a transaction of its own. It is tried
+   * again as in {@link #transact}.
+   *
+   * @throws AbortedException as vetoed if a call is rejected or vetoed. That has the server's
+   *     words, and the {@linkplain AbortedException#planCall call's place}
+   * @throws RejectedException if the store of its {@linkplain Plan#once key} turns that down
+   * @throws IllegalStateException if the thread has a transaction, of which this could be no part
+   */
+  public Committed runPlan(Plan plan) {
+    return manager.runPlan(plan);
+  }
+
+  /**
    * Waits up to 30 s for a transaction's outcome. False means that it had no effect.
    *
    * @throws OutcomeUnknownException if it is still unknown

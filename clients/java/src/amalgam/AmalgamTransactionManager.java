@@ -136,6 +136,11 @@ public final class AmalgamTransactionManager implements TransactionManager, User
     return getTransaction();
   }
 
+  Committed runPlan(Plan plan) {
+    checkNoTransaction();
+    return plan.run(host, timeoutSeconds.get() * 1000L, takeDescription());
+  }
+
   AmalgamTransaction current() {
     if (getTransaction() == null) {
       throw new IllegalStateException("this thread has no transaction");

@@ -35,7 +35,7 @@ final class Native {
   }
 
   /** Rust calls this to make what it throws. */
-  static AmalgamException exception(String kind, String text) {
+  static AmalgamException exception(String kind, String text, int planCall) {
     switch (kind) {
       case "rejected":
         return new RejectedException(text);
@@ -44,7 +44,8 @@ final class Native {
       case "other":
         return new AmalgamException(text);
       default:
-        return new AbortedException(Reason.valueOf(kind.toUpperCase(Locale.ROOT)), text, null);
+        Reason reason = Reason.valueOf(kind.toUpperCase(Locale.ROOT));
+        return new AbortedException(reason, text, null, planCall);
     }
   }
 
@@ -61,6 +62,20 @@ final class Native {
   /** A first try has a negative age. */
   static native long begin(
       long host, long timeoutMillis, long age, boolean canYield, String label, String traceparent);
+
+  /** Returns the id, and then the replies unless they are lost. The key may be null. */
+  static native byte[][] runPlan(
+      long host,
+      long timeoutMillis,
+      String label,
+      String traceparent,
+      int[] hosts,
+      String[] services,
+      byte[][] requests,
+      byte[] key,
+      int keyHost,
+      String keyStore,
+      long keepMillis);
 
   static native String id(long owner);
 

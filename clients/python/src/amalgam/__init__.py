@@ -17,6 +17,7 @@ from ._errors import (
     Overload,
     Refused,
     Rejected,
+    RepliesLost,
     Requested,
     Timeout,
     Transient,
@@ -26,6 +27,7 @@ from ._errors import (
 )
 from ._id import TxnId
 from ._owner import AsyncHost
+from ._plan import Committed, Plan
 from ._transaction import AsyncTransaction
 
 __all__ = [
@@ -34,6 +36,7 @@ __all__ = [
     "AsyncHost",
     "AsyncTransaction",
     "Caller",
+    "Committed",
     "Conflict",
     "Deadlock",
     "Disconnected",
@@ -42,8 +45,10 @@ __all__ = [
     "Host",
     "OutcomeUnknown",
     "Overload",
+    "Plan",
     "Refused",
     "Rejected",
+    "RepliesLost",
     "Requested",
     "Timeout",
     "Transaction",

@@ -22,6 +22,7 @@ from ._lineage import trace_pools
 from ._link import Path
 from ._once import Once, OnceOptions
 from ._owner import AsyncHost, Opening, Retries
+from ._plan import Committed, Plan
 from ._responses import Received
 from ._token import Response, Token
 from ._transaction import AsyncTransaction
@@ -199,6 +200,10 @@ class Host:
                 time.sleep(retries.pause_after(error))
                 if once:
                     background().wait(self._host._make_room(once, error))
+
+    def run_plan(self, plan: Plan, **options: Unpack[OnceOptions]) -> Committed:
+        """See `AsyncHost.run_plan`."""
+        return background().wait(self._host.run_plan(plan, **options))
 
     def transactional(self, work: Callable[Concatenate[Transaction, P], T]) -> Callable[P, T]:
         """`transact` as a decorator, which supplies the function's first argument."""

@@ -41,10 +41,16 @@ class OutcomeUnknown(Error):
         return f"the outcome of {self.txn} is unknown"
 
 
+class RepliesLost(Error):
+    """A plan has committed, so do not repeat it. Only its replies have not arrived."""
+
+
 class Aborted(Error):
     """The transaction is aborted, and leaves no trace. Each reason has a subclass."""
 
     _reason: ClassVar[txn_pb2.Reason] = txn_pb2.REASON_VETOED
+    #: In a plan: the place, from 0, of the call that was rejected, or has led to this abort.
+    plan_call: int | None = None
 
 
 class Transient(Aborted):
@@ -109,6 +115,9 @@ _BY_REASON = {
 
 def abort_from_wire(abort: txn_pb2.Abort) -> Aborted:
     error = _BY_REASON[abort.reason](abort.detail)
+    if abort.HasField("plan_call"):
+        error.plan_call = abort.plan_call
+        error.add_note(f"at call {abort.plan_call} of its plan")
     if isinstance(error, Deadlock):
         error.cycle = [Wait(id_from_wire(w.waiter), w.host, w.server, w.key) for w in abort.cycle]
     return error

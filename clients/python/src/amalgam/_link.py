@@ -115,6 +115,8 @@ class Link(asyncio.Protocol):
         self._tags = itertools.count(1)
         # Welcome has no tag, and is filed under 0.
         self._questions: dict[int, asyncio.Future[Any]] = {0: self.loop.create_future()}
+        #: For each plan that has asked to commit, by its term and sequence: its report, once here.
+        self.reports: dict[tuple[int, int], local.PlanReport | None] = {}
         #: Takes the notices that answer no question.
         self.on_notice: Callable[[Any], None] = lambda _: None
         #: Takes what is read from the socket. A store puts itself in front of `take_frames`.
@@ -263,6 +265,9 @@ class Link(asyncio.Protocol):
             if isinstance(notice, local.Invoke):
                 # Its End may be the very next notice, so the server cannot hear a turn later.
                 self.on_notice(notice)
+        elif isinstance(notice, local.PlanReport):
+            if (plan := (notice.txn.term, notice.txn.sequence)) in self.reports:
+                self.reports[plan] = notice
         elif isinstance(notice, local.Refused):
             # Requests that were under way may have taken effect, so they must not read as refused.
             self.close(Disconnected(why := f"the daemon closed the connection: {notice.why}"))

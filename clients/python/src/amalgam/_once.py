@@ -11,6 +11,7 @@ from ._built_in import BUILT_IN_PREFIX
 from ._errors import Rejected, Vetoed
 from ._link import as_bytes
 from ._transaction import AsyncTransaction
+from ._wire import local_pb2 as local
 from ._wire import store_pb2
 
 _REPLY_PREFIX = b"\xffamalgam\xff!"
@@ -22,13 +23,14 @@ _KEEP_MS_MAX = 1 << 62
 
 
 class OnceOptions(TypedDict, total=False):
-    """What makes `transact` idempotent."""
+    """What makes `transact` or `run_plan` idempotent."""
 
     #: The client's name for the request, of 1 to 1,024 bytes.
     key: bytes | str
     #: The host and the name of the recoverable store that keeps the result.
     at: tuple[int, str]
-    #: What is asked for. The same key with another request is `Rejected`.
+    #: What is asked for. The same key with another request is `Rejected`. Without this, a
+    #: plan's calls are its request.
     request: bytes | str
     #: For how many seconds the result is kept. The default is a day.
     keep: float
@@ -39,18 +41,28 @@ class Once:
         self,
         key: bytes | str,
         at: tuple[int, str],
-        request: bytes | str = b"",
+        request: bytes | str | None = None,
         keep: float = _KEEP_S,
     ) -> None:
         if not keep > 0:
             raise ValueError(f"`keep` must be a positive number of seconds, not {keep}")
-        fingerprint = hashlib.sha256(as_bytes(request)).digest()
+        self._has_request = request is not None
+        fingerprint = hashlib.sha256(as_bytes(b"" if request is None else request)).digest()
         self._request = store_pb2.FindResult(key=as_bytes(key), fingerprint=fingerprint)
         self._host, self._store = at
         self._keep_ms = round(min(keep * 1000, _KEEP_MS_MAX))
         #: Whether the store has expired results, which may be what fills it.
         self.has_expired = False
         self._keeps_encodings = False
+
+    def for_plan(self) -> local.PlanKey:
+        return local.PlanKey(
+            host=self._host,
+            store=self._store,
+            key=self._request.key,
+            fingerprint=self._request.fingerprint if self._has_request else None,
+            keep_ms=self._keep_ms,
+        )
 
     async def find(self, tx: AsyncTransaction) -> tuple[Any] | None:
         """Locks the key, and returns its result if it has one."""
@@ -93,6 +105,8 @@ class _PlainUnpickler(pickle.Unpickler):
 
 
 def _decode(reply: store_pb2.StoreReply) -> Any:
+    if reply.encoding == store_pb2.ENCODING_REPLIES:
+        raise Rejected("the idempotency key was used for a plan")
     try:
         if not reply.HasField("encoding") or reply.encoding == _LITERAL:
             return ast.literal_eval(reply.result.decode())

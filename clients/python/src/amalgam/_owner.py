@@ -16,6 +16,8 @@ from ._errors import (
     OutcomeUnknown,
     Overload,
     Refused,
+    Rejected,
+    Vetoed,
     abort_from_wire,
     is_race,
     is_transient,
@@ -25,6 +27,7 @@ from ._id import TxnId, id_to_wire
 from ._identity import Receipts
 from ._link import Link, Path, answer, pauses, socket_path
 from ._once import Once, OnceOptions
+from ._plan import Committed, Plan
 from ._runtime import running_loop
 from ._transaction import NEVER_ISSUED, AsyncTransaction, ask_to_own, deadline_after
 from ._wire import local_pb2 as local
@@ -184,6 +187,22 @@ class AsyncHost:
                 if once:
                     await self._make_room(once, error)
 
+    async def run_plan(self, plan: Plan, **options: Unpack[OnceOptions]) -> Committed:
+        """Makes all of a plan's calls at once, and commits. Retries and keys are as in `transact`.
+
+        If a call is rejected or vetoed, this raises `Vetoed` with the server's words, and the
+        call's place as its `plan_call`. If this is cancelled, the plan may still commit.
+        """
+        once = Once(**options) if options else None
+        request = plan._to_wire(once.for_plan() if once else None)
+        committed = await self._run_plan(request, once)
+        if once and committed._replies is None:
+            # The key may have expired meanwhile, and the calls must not run twice.
+            request.key.must_be_saved = True
+            with suppress(Error):
+                committed._replies = (await self._run_plan(request, once))._replies
+        return committed
+
     def transactional(
         self, work: Callable[Concatenate[AsyncTransaction, P], Awaitable[T]]
     ) -> Callable[P, Coroutine[Any, Any, T]]:
@@ -232,6 +251,19 @@ class AsyncHost:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _run_plan(self, plan: local.Plan, once: Once | None) -> Committed:
+        retries = Retries(self.patience)
+        while True:
+            begin = retries.begin(self)
+            begin.plan.CopyFrom(plan)
+            try:
+                retries.note(tx := await self._open(begin))
+                return await _commit_plan(tx, len(plan.calls), once)
+            except Exception as error:
+                await asyncio.sleep(retries.pause_after(error))
+                if once:
+                    await self._make_room(once, error)
 
     async def _own_outcome(self, txn: TxnId) -> txn_pb2.Outcome:
         """If this is the owner, the commit must also be that of its own calls."""
@@ -317,5 +349,29 @@ class AsyncHost:
             deadline = deadline_after(begun.timeout_ms / 1000)
         tx = AsyncTransaction(self, link, begun, deadline, flows)
         # No token of a hand-over is given before the id is proved.
-        tx._identity.is_proved = isinstance(request, local.TakeOver)
+        tx._identity.is_proved = isinstance(request, local.TakeOver) or begun.is_plan_proved
+        has_plan = isinstance(request, local.Begin) and request.HasField("plan")
+        if has_plan and not begun.HasField("is_plan_proved"):
+            tx._drop()
+            raise Refused(
+                "this host's daemon is too old to run plans: upgrade it to 0.4.0, or use `transact`"
+            )
         return tx
+
+
+async def _commit_plan(tx: AsyncTransaction, calls: int, once: Once | None) -> Committed:
+    reports, plan = tx._link.reports, (tx._txn.term, tx._txn.sequence)
+    reports[plan] = None
+    try:
+        await tx._finish()
+    except Vetoed as veto:
+        if (report := reports[plan]) and report.is_key_rejected:
+            raise Rejected(str(veto)) from None
+        raise
+    finally:
+        tx._drop()
+        report = reports.pop(plan)
+        if once:
+            once.has_expired = bool(report and report.has_expired)
+    is_whole = report is not None and len(report.replies) == calls
+    return Committed(tx._txn, list(report.replies) if report and is_whole else None)

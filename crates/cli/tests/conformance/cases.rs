@@ -8,7 +8,10 @@ use amalgam_wire::STORE_REQUEST_PREFIX;
 use data_encoding::HEXLOWER;
 use tokio::time::{sleep, timeout};
 
-use crate::suite::{Owner, Part, STORE, Suite};
+use crate::{
+    plan_cases::*,
+    suite::{Owner, Part, STORE, Suite},
+};
 
 pub async fn run_all(suite: &mut Suite<'_>) {
     let owner = &mut suite.owner(0);
@@ -41,6 +44,14 @@ pub async fn run_all(suite: &mut Suite<'_>) {
     }
     if suite.parts.contains(&Part::LongWork) {
         run!(checkpoint_commits_and_keeps_locks, handed_over_transaction_outlives_its_first_owner);
+    }
+    if suite.parts.contains(&Part::Plans) {
+        let owner = &mut suite.owner(0);
+        plan_commits_all_its_calls_and_gives_their_replies_in_order(suite, owner).await;
+        plan_names_the_call_that_has_aborted_it(suite, owner).await;
+        plan_beyond_a_limit_is_refused(suite, owner).await;
+        plan_with_a_key_takes_effect_once(suite, owner).await;
+        plan_whose_handlers_race_is_made_again(suite, owner).await;
     }
     suite.fleet.settle().await;
 }

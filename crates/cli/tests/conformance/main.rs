@@ -7,6 +7,7 @@ mod fleet;
 #[path = "../gateway/process.rs"]
 #[expect(dead_code, reason = "the gateway's tests use the rest")]
 mod gateway;
+mod plan_cases;
 #[path = "drivers/rust.rs"]
 mod rust;
 mod suite;
@@ -21,7 +22,7 @@ use self::{
 };
 
 const DRIVERS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/conformance/drivers");
-const ALL_PARTS: &[Part] = &[Part::Bytes, Part::LongWork, Part::Store];
+const ALL_PARTS: &[Part] = &[Part::Bytes, Part::LongWork, Part::Plans, Part::Store];
 
 /// `command` starts the driver for a host. It runs in `drivers/`.
 async fn conforms(parts: &[Part], command: impl Fn(u32) -> Command) {
@@ -51,7 +52,7 @@ async fn java_conforms() {
     assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
     let jar = String::from_utf8(built.stdout).unwrap();
     let class_path = format!("{}:/usr/share/java/geronimo-jta-1.2-spec.jar", jar.trim_end());
-    conforms(&[Part::Bytes], |_| {
+    conforms(&[Part::Bytes, Part::Plans], |_| {
         let mut command = Command::new("java");
         command.args(["-XX:TieredStopAtLevel=1", "-cp", &class_path, "Driver.java"]);
         command

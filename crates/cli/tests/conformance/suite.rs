@@ -29,6 +29,7 @@ pub enum Part {
     /// Without it, a payload is one line of text.
     Bytes,
     LongWork,
+    Plans,
     /// Without it, the cases use Rust's stores.
     Store,
 }
@@ -150,6 +151,17 @@ impl Owner {
             None if answer.is_empty() => panic!("the driver has exited"),
             None => answer,
         }
+    }
+
+    /// The replies as text, with a comma between them, or else the error. The key `-` stands for none.
+    pub async fn plan(&mut self, key: &str, calls: &[(HostId, &[u8])]) -> String {
+        let words =
+            |(host, request): &(_, &[u8])| format!(" {host} {STORE} {}", HEXLOWER.encode(request));
+        let calls: String = calls.iter().map(words).collect();
+        let answer = self.ask(&format!("plan {key} 1 {STORE}{calls}")).await;
+        let Some(replies) = answer.strip_prefix("ok") else { return answer };
+        let decode = |it: &str| HEXLOWER.decode(it.as_bytes()).unwrap().escape_ascii().to_string();
+        Vec::from_iter(replies.trim().split(',').map(decode)).join(",")
     }
 
     pub async fn put(&mut self, host: HostId, key: &str, value: &str) {

@@ -65,6 +65,10 @@ async fn every_operation_of_the_openapi_file_works() {
     let replies =
         gateway.ok("/v1/transact", json!({"calls": [cells("get k"), cells("put k 1 get k")]}));
     assert_eq!(replies.await, json!({"replies": ["", "1"]}));
+    let plan = gateway.ok("/v1/plan", json!({"calls": [cells("get k"), cells("put j 2")]})).await;
+    assert_eq!(plan["replies"], json!(["1", ""]));
+    let outcome = format!("/v1/outcomes/{}", plan["id"].as_str().unwrap());
+    assert_eq!(gateway.get(&outcome).await["outcome"], "took_effect");
 
     let paths = OPENAPI["paths"].as_object().unwrap().keys().cloned().collect();
     assert_eq!(gateway.succeeded.take(), paths);
@@ -113,6 +117,16 @@ async fn transact_commits_all_calls_or_none_and_only_once() {
     let other = json!({"calls": [cells("put k 2")], "once": once});
     assert_eq!(summary(&gateway.post("/v1/transact", other).await), "422 rejected");
     assert_eq!(fleet.call(1, "cells", "get k").await, "1");
+}
+
+#[tokio::test]
+async fn a_plan_says_which_call_was_rejected_and_why() {
+    let (fleet, gateway) = start(&[]).await;
+    let plan = json!({"calls": [cells("put k lost"), cells("reject")]});
+    let answer = gateway.post("/v1/plan", plan).await;
+    assert_eq!(summary(&answer), "409 aborted vetoed");
+    assert_eq!([&answer.1["plan_call"], &answer.1["message"]], [&json!(1), &json!("as you wish")]);
+    assert_eq!(fleet.call(1, "cells", "get k").await, "");
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use amalgam::{Caller, Error, Result};
+use amalgam::{Caller, Error, Plan, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use utoipa::ToSchema;
@@ -41,6 +41,15 @@ impl Call {
             None => txn.shared().call_service(&self.service, request).await,
         };
         reply.map(Data::from)
+    }
+
+    pub fn add_to(self, plan: &mut Plan) -> Result<()> {
+        let request = self.request.decode()?;
+        match self.host {
+            Some(host) => plan.call(host, &self.service, request),
+            None => plan.call_service(&self.service, request),
+        };
+        Ok(())
     }
 }
 

@@ -3,6 +3,7 @@
 mod calls;
 mod handle;
 mod owners;
+mod plans;
 mod servers;
 mod store;
 
@@ -83,6 +84,7 @@ pub fn router(gateway: Gateway) -> Router {
     let (router, mut document) = Routes::with_openapi(Document::openapi())
         .routes(routes!(status))
         .merge(owners::routes())
+        .merge(plans::routes())
         .merge(calls::routes())
         .merge(servers::routes())
         .merge(store::routes())

@@ -38,7 +38,7 @@ pub fn routes() -> Routes {
 }
 
 impl Gateway {
-    fn host_with(
+    pub(super) fn host_with(
         &self,
         timeout_ms: Option<NonZeroU32>,
         label: Option<String>,
@@ -271,12 +271,18 @@ struct Transact {
 /// Makes the request safe to send again: for 24 hours, a repeat gets the saved replies and does nothing.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Once {
+pub struct Once {
     /// Your name for the request, of 1 to 1,024 bytes.
     key: String,
     host: u32,
     /// A recoverable store on `host`, which keeps up to 256 KiB of replies. Each counts for five bytes more than it has.
     store: String,
+}
+
+impl From<Once> for amalgam::Once {
+    fn from(once: Once) -> Self {
+        Self::new(once.key, (once.host, &once.store))
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -310,7 +316,7 @@ async fn transact(
         return Ok(Json(Replies { replies: host.transact(work).await? }));
     };
     let request = serde_json::to_vec(calls).expect("it has only strings and numbers");
-    let once = amalgam::Once::new(once.key, (once.host, &once.store)).with_request(request);
+    let once = amalgam::Once::from(once).with_request(request);
     let saving = |txn| async move { pack(work(txn).await?) };
     Ok(Json(Replies { replies: unpack(&host.transact_once(&once, saving).await?)? }))
 }

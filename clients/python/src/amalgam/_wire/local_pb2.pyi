@@ -1,5 +1,6 @@
 from amalgam._wire import deadlock_pb2 as _deadlock_pb2
 from amalgam._wire import inspect_pb2 as _inspect_pb2
+from amalgam._wire import store_pb2 as _store_pb2
 from amalgam._wire import txn_pb2 as _txn_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
@@ -88,7 +89,7 @@ class RequestFrame(_message.Message):
     def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
-    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "deadlock", "status", "inspected", "reloaded")
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "plan_report", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "deadlock", "status", "inspected", "reloaded")
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
@@ -97,6 +98,7 @@ class NoticeFrame(_message.Message):
     KNOWN_FIELD_NUMBER: _ClassVar[int]
     FIRST_HOST_FIELD_NUMBER: _ClassVar[int]
     ISSUED_FIELD_NUMBER: _ClassVar[int]
+    PLAN_REPORT_FIELD_NUMBER: _ClassVar[int]
     ATTACHED_FIELD_NUMBER: _ClassVar[int]
     INVOKE_FIELD_NUMBER: _ClassVar[int]
     PREPARE_FIELD_NUMBER: _ClassVar[int]
@@ -121,6 +123,7 @@ class NoticeFrame(_message.Message):
     known: Known
     first_host: FirstHost
     issued: Issued
+    plan_report: PlanReport
     attached: Attached
     invoke: Invoke
     prepare: Prepare
@@ -137,7 +140,7 @@ class NoticeFrame(_message.Message):
     status: Status
     inspected: _inspect_pb2.Inspected
     reloaded: Reloaded
-    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., plan_report: _Optional[_Union[PlanReport, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("version", "hides_ids")
@@ -170,7 +173,7 @@ class Refused(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...
 
 class Begin(_message.Message):
-    __slots__ = ("tag", "timeout_ms", "age", "can_yield", "has_raced", "label", "traceparent")
+    __slots__ = ("tag", "timeout_ms", "age", "can_yield", "has_raced", "label", "traceparent", "plan")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -178,6 +181,7 @@ class Begin(_message.Message):
     HAS_RACED_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
+    PLAN_FIELD_NUMBER: _ClassVar[int]
     tag: int
     timeout_ms: int
     age: int
@@ -185,21 +189,72 @@ class Begin(_message.Message):
     has_raced: bool
     label: str
     traceparent: str
-    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ..., has_raced: _Optional[bool] = ..., label: _Optional[str] = ..., traceparent: _Optional[str] = ...) -> None: ...
+    plan: Plan
+    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ..., has_raced: _Optional[bool] = ..., label: _Optional[str] = ..., traceparent: _Optional[str] = ..., plan: _Optional[_Union[Plan, _Mapping]] = ...) -> None: ...
 
 class Begun(_message.Message):
-    __slots__ = ("tag", "txn", "age", "timeout_ms", "receipt")
+    __slots__ = ("tag", "txn", "age", "timeout_ms", "receipt", "is_plan_proved")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    IS_PLAN_PROVED_FIELD_NUMBER: _ClassVar[int]
     tag: int
     txn: _txn_pb2.TxnId
     age: int
     timeout_ms: int
     receipt: int
-    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., receipt: _Optional[int] = ...) -> None: ...
+    is_plan_proved: bool
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., receipt: _Optional[int] = ..., is_plan_proved: _Optional[bool] = ...) -> None: ...
+
+class Plan(_message.Message):
+    __slots__ = ("calls", "key")
+    CALLS_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    calls: _containers.RepeatedCompositeFieldContainer[PlannedCall]
+    key: PlanKey
+    def __init__(self, calls: _Optional[_Iterable[_Union[PlannedCall, _Mapping]]] = ..., key: _Optional[_Union[PlanKey, _Mapping]] = ...) -> None: ...
+
+class PlannedCall(_message.Message):
+    __slots__ = ("host", "service", "payload")
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    PAYLOAD_FIELD_NUMBER: _ClassVar[int]
+    host: int
+    service: str
+    payload: bytes
+    def __init__(self, host: _Optional[int] = ..., service: _Optional[str] = ..., payload: _Optional[bytes] = ...) -> None: ...
+
+class PlanKey(_message.Message):
+    __slots__ = ("host", "store", "key", "fingerprint", "keep_ms", "user", "must_be_saved")
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    STORE_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    KEEP_MS_FIELD_NUMBER: _ClassVar[int]
+    USER_FIELD_NUMBER: _ClassVar[int]
+    MUST_BE_SAVED_FIELD_NUMBER: _ClassVar[int]
+    host: int
+    store: str
+    key: bytes
+    fingerprint: bytes
+    keep_ms: int
+    user: _store_pb2.User
+    must_be_saved: bool
+    def __init__(self, host: _Optional[int] = ..., store: _Optional[str] = ..., key: _Optional[bytes] = ..., fingerprint: _Optional[bytes] = ..., keep_ms: _Optional[int] = ..., user: _Optional[_Union[_store_pb2.User, _Mapping]] = ..., must_be_saved: _Optional[bool] = ...) -> None: ...
+
+class PlanReport(_message.Message):
+    __slots__ = ("txn", "replies", "is_key_rejected", "has_expired")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    REPLIES_FIELD_NUMBER: _ClassVar[int]
+    IS_KEY_REJECTED_FIELD_NUMBER: _ClassVar[int]
+    HAS_EXPIRED_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    replies: _containers.RepeatedScalarFieldContainer[bytes]
+    is_key_rejected: bool
+    has_expired: bool
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., replies: _Optional[_Iterable[bytes]] = ..., is_key_rejected: _Optional[bool] = ..., has_expired: _Optional[bool] = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("tag", "txn", "host", "service", "payload", "within", "tasks")

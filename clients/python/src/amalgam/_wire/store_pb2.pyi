@@ -13,9 +13,11 @@ class Encoding(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ENCODING_BYTES: _ClassVar[Encoding]
     ENCODING_TEXT: _ClassVar[Encoding]
     ENCODING_PICKLE: _ClassVar[Encoding]
+    ENCODING_REPLIES: _ClassVar[Encoding]
 ENCODING_BYTES: Encoding
 ENCODING_TEXT: Encoding
 ENCODING_PICKLE: Encoding
+ENCODING_REPLIES: Encoding
 
 class StoreRequest(_message.Message):
     __slots__ = ("find_result", "keep_result", "fetch", "acknowledge", "delete_expired", "user")
@@ -40,6 +42,12 @@ class User(_message.Message):
     uid: int
     name: str
     def __init__(self, uid: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
+
+class SavedReplies(_message.Message):
+    __slots__ = ("replies",)
+    REPLIES_FIELD_NUMBER: _ClassVar[int]
+    replies: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, replies: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class StoreReply(_message.Message):
     __slots__ = ("result", "events", "publishers", "has_expired", "encoding")

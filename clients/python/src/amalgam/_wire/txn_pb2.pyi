@@ -101,16 +101,18 @@ class Wait(_message.Message):
     def __init__(self, waiter: _Optional[_Union[TxnId, _Mapping]] = ..., host: _Optional[int] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ...) -> None: ...
 
 class Abort(_message.Message):
-    __slots__ = ("reason", "detail", "cycle", "lost_host")
+    __slots__ = ("reason", "detail", "cycle", "lost_host", "plan_call")
     REASON_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
     CYCLE_FIELD_NUMBER: _ClassVar[int]
     LOST_HOST_FIELD_NUMBER: _ClassVar[int]
+    PLAN_CALL_FIELD_NUMBER: _ClassVar[int]
     reason: Reason
     detail: str
     cycle: _containers.RepeatedCompositeFieldContainer[Wait]
     lost_host: int
-    def __init__(self, reason: _Optional[_Union[Reason, str]] = ..., detail: _Optional[str] = ..., cycle: _Optional[_Iterable[_Union[Wait, _Mapping]]] = ..., lost_host: _Optional[int] = ...) -> None: ...
+    plan_call: int
+    def __init__(self, reason: _Optional[_Union[Reason, str]] = ..., detail: _Optional[str] = ..., cycle: _Optional[_Iterable[_Union[Wait, _Mapping]]] = ..., lost_host: _Optional[int] = ..., plan_call: _Optional[int] = ...) -> None: ...
 
 class CallResult(_message.Message):
     __slots__ = ("reply", "rejected", "aborted", "changed_nothing")

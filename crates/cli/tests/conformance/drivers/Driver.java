@@ -2,6 +2,7 @@ import amalgam.AbortedException;
 import amalgam.Amalgam;
 import amalgam.AmalgamException;
 import amalgam.OutcomeUnknownException;
+import amalgam.Plan;
 import amalgam.RejectedException;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -43,6 +44,8 @@ final class Driver {
         var request = HexFormat.of().parseHex(words[3]);
         var reply = amalgam.current().call(Integer.parseInt(words[1]), words[2], request);
         return "ok " + HexFormat.of().formatHex(reply);
+      case "plan":
+        return "ok " + runPlan(amalgam, words);
       case "commit":
         manager.commit();
         return "ok";
@@ -56,9 +59,22 @@ final class Driver {
     }
   }
 
+  private static String runPlan(Amalgam amalgam, String[] words) {
+    var plan = new Plan();
+    if (!words[1].equals("-")) {
+      plan.once(words[1], Integer.parseInt(words[2]), words[3]);
+    }
+    for (int at = 4; at < words.length; at += 3) {
+      plan.call(Integer.parseInt(words[at]), words[at + 1], HexFormat.of().parseHex(words[at + 2]));
+    }
+    var replies = amalgam.runPlan(plan).replies().stream().map(HexFormat.of()::formatHex);
+    return String.join(",", replies.toList());
+  }
+
   private static String describe(AmalgamException error) {
     if (error instanceof AbortedException abort) {
-      return "aborted " + abort.reason().name().toLowerCase(Locale.ROOT);
+      var place = abort.planCall().isPresent() ? " " + abort.planCall().getAsInt() : "";
+      return "aborted " + abort.reason().name().toLowerCase(Locale.ROOT) + place;
     }
     if (error instanceof RejectedException) {
       return "rejected " + error.getMessage();

@@ -25,6 +25,12 @@ class Owner:
                 return self.tx.id
             case ["call", host, service, payload]:
                 return self.tx.call(int(host), service, bytes.fromhex(payload)).hex()
+            case ["plan", key, at, name, *calls]:
+                plan = amalgam.Plan()
+                for host, service, payload in zip(*[iter(calls)] * 3, strict=True):
+                    plan.call(int(host), service, bytes.fromhex(payload))
+                once = {} if key == "-" else {"key": key, "at": (int(at), name)}
+                return ",".join(it.hex() for it in self.host.run_plan(plan, **once).replies)
             case ["commit"]:
                 self.block.close()
             case ["abort"]:
@@ -47,7 +53,8 @@ class Owner:
         try:
             return f"ok {self.obey(line.split(' '))}"
         except amalgam.Aborted as abort:
-            return f"aborted {type(abort).__name__.lower()}"
+            place = "" if abort.plan_call is None else abort.plan_call
+            return f"aborted {type(abort).__name__.lower()} {place}"
         except amalgam.Rejected as why:
             return f"rejected {why}"
         except amalgam.Refused:

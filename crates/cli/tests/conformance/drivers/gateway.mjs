@@ -30,6 +30,17 @@ async function obey(command, ...words) {
       const call = { host: Number(words[0]), service: words[1], request: payload };
       return bytes((await send("call", call)).reply).toString("hex");
     }
+    case "plan": {
+      const [key, host, store, ...rest] = words;
+      const calls = [];
+      for (let at = 0; at < rest.length; at += 3) {
+        const payload = { base64: Buffer.from(rest[at + 2], "hex").toString("base64") };
+        calls.push({ host: Number(rest[at]), service: rest[at + 1], request: payload });
+      }
+      const once = key === "-" ? undefined : { key, host: Number(host), store };
+      const { replies } = await request("plan", { calls, once });
+      return replies.map((it) => bytes(it).toString("hex")).join();
+    }
     case "resolve":
       for (; ; await sleep(10)) {
         const { outcome } = await request(`outcomes/${words[0]}`);
@@ -88,6 +99,7 @@ for await (const line of createInterface({ input: process.stdin })) {
     console.log(`ok ${(await obey(...line.split(" "))) ?? ""}`);
   } catch (it) {
     if (!(it instanceof Problem)) throw it;
-    console.log(`${it.error} ${it.error === "rejected" ? it.message : (it.reason ?? "")}`);
+    const detail = it.error === "rejected" ? it.message : (it.reason ?? "");
+    console.log(`${it.error} ${detail} ${it.plan_call ?? ""}`);
   }
 }

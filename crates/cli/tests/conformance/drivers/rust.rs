@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use amalgam::{Bytes, Error, Host, Result, Transaction, store::Access};
+use amalgam::{Bytes, Error, Host, Once, Plan, Result, Transaction, store::Access};
 use data_encoding::HEXLOWER;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream};
 
@@ -12,7 +12,10 @@ pub async fn own(socket: PathBuf, pipe: DuplexStream) {
     while let Some(line) = lines.next_line().await.unwrap() {
         let answer = match obey(&host, &mut txn, &line).await {
             Ok(text) => format!("ok {text}\n"),
-            Err(Error::Aborted(abort)) => format!("aborted {:?}\n", abort.reason()).to_lowercase(),
+            Err(Error::Aborted(abort)) => {
+                let place = abort.plan_call.map(|it| it.to_string()).unwrap_or_default();
+                format!("aborted {} {place}\n", abort.reason().word())
+            }
             Err(Error::Rejected(why)) => format!("rejected {why}\n"),
             Err(Error::Refused(_)) => "refused\n".into(),
             Err(Error::Unknown(_)) => "unknown\n".into(),
@@ -35,6 +38,24 @@ async fn obey(host: &Host, txn: &mut Option<Transaction>, line: &str) -> Result<
             let reply =
                 txn.as_ref().unwrap().shared().call(at.parse().unwrap(), service, request).await?;
             return Ok(HEXLOWER.encode(&reply));
+        }
+        ["plan", key, at, store, ref calls @ ..] => {
+            let mut plan = Plan::new();
+            for [at, service, payload] in calls.as_chunks().0 {
+                plan.call(
+                    at.parse().unwrap(),
+                    service,
+                    HEXLOWER.decode(payload.as_bytes()).unwrap(),
+                );
+            }
+            let committed = match key {
+                "-" => host.run_plan(&plan).await?,
+                _ => {
+                    host.run_plan_once(&Once::new(key, (at.parse().unwrap(), store)), &plan).await?
+                }
+            };
+            let replies = committed.replies.unwrap();
+            return Ok(Vec::from_iter(replies.iter().map(|it| HEXLOWER.encode(it))).join(","));
         }
         ["commit"] => txn.take().unwrap().commit().await?,
         ["abort"] => txn.take().unwrap().abort(),
