@@ -13,7 +13,7 @@ use super::{
     outages::{Span, length_us, longest_unexcused, overlap},
     story::{At, tell},
 };
-use crate::history::{Attempt, Op, Outcome, Reason};
+use crate::history::{Attempt, AttemptId, Op, Outcome, Reason};
 
 const LIMIT_US: u64 = 5_000_000;
 /// Replies that the root lets go at once reach their owner within this time.
@@ -68,8 +68,8 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
 
 /// What a history shows of one cell's lock.
 struct Lock<'a> {
-    /// When each user may rightly have kept others from it.
-    held: Vec<(&'a Attempt, Span)>,
+    /// When its users may rightly have kept others from it, each time with its user if there was only one.
+    held: Vec<(Option<AttemptId>, Span)>,
     /// When a fault may have.
     hindered: FxHashSet<Span>,
     /// The users that lost their owner or birth host, and when.
@@ -79,7 +79,7 @@ struct Lock<'a> {
 impl<'a> Lock<'a> {
     fn new(index: &Index, users: &[Use<'a>]) -> Self {
         Self {
-            held: users.iter().filter_map(|&it| Some((it.0, held(index, it)?))).collect(),
+            held: merge(users.iter().filter_map(|&it| Some((it.0.name(), held(index, it)?)))),
             hindered: users.iter().flat_map(|&it| hindrances(index, it)).collect(),
             lost: users.iter().filter_map(|&it| Some((it, lost_us(index, it.0)?))).collect(),
         }
@@ -87,9 +87,38 @@ impl<'a> Lock<'a> {
 
     /// Nobody waits for a lock of their own.
     fn excuses_for(&self, waiter: &Attempt) -> impl Iterator<Item = &Span> {
-        let others = self.held.iter().filter(move |(holder, _)| !std::ptr::eq(*holder, waiter));
+        let others = self.held.iter().filter(move |(holder, _)| *holder != Some(waiter.name()));
         others.map(|(_, span)| span).chain(&self.hindered)
     }
+}
+
+/// The same times, with those of several holders joined. In a jam of plans every waiter may be a holder too, and each
+/// would have to look at all the others.
+fn merge(held: impl Iterator<Item = (AttemptId, Span)>) -> Vec<(Option<AttemptId>, Span)> {
+    let edges = |(holder, span): (_, Span)| {
+        [(*span.start(), 1, holder), (span.end().saturating_add(1), -1, holder)]
+    };
+    let mut edges = Vec::from_iter(held.flat_map(edges));
+    edges.sort_unstable();
+    let (mut holders, mut merged) = (FxHashMap::<_, i32>::default(), Vec::<(_, Span)>::new());
+    for (&(from_us, change, holder), &(until_us, ..)) in edges.iter().zip(edges.iter().skip(1)) {
+        let count = holders.entry(holder).or_default();
+        *count += change;
+        if *count == 0 {
+            holders.remove(&holder);
+        }
+        if holders.is_empty() || from_us == until_us {
+            continue;
+        }
+        let sole = (holders.len() == 1).then(|| *holders.keys().next().expect("there is one"));
+        match merged.last_mut() {
+            Some((last, span)) if *last == sole && span.end() + 1 == from_us => {
+                *span = *span.start()..=until_us - 1;
+            }
+            _ => merged.push((sole, from_us..=until_us - 1)),
+        }
+    }
+    merged
 }
 
 fn pending((attempt, op): Use) -> Span {
