@@ -37,8 +37,6 @@ def test_the_guide_is_true(cluster: Cluster, host: Host) -> None:
     assert stock() == ["93", "7"]
     run("unload.py")
     assert stock() == ["93", "307"]
-    run("swap.py")
-    assert stock() == ["90", "310"]
 
     start("berths")
     once(host, 1, "berths", "north")
@@ -52,4 +50,6 @@ def test_the_guide_is_true(cluster: Cluster, host: Host) -> None:
     url = cluster.uvicorn(2, "harbour:app", cluster.directory)
     run("arrive.py", url)
     assert stock() == ["98", "307"]
+    run("swap.py")
+    assert stock() == ["95", "310"]
     assert not files, "the guide has code that this does not run"
