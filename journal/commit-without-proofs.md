@@ -90,6 +90,7 @@ Fleets of three replicas need the word anyway, and so get all this too.
 The real code was the model. The simulator plays it under all its other faults, and switches the word under load in two seeds of five. Some seeds take the word back and then roll a machine back.
 With the word on and a revert, 83 of 1,000 seeds fail, by lost updates, split outcomes and repeated ids. So the judges see what the proofs were for.
 Stories hold each proof that stays, and catch five planted bugs. `chaos` and the audit play it on real processes.
+One of the audit's scenarios was given the word by mistake, although it reverts machines. Its rules found a lost update at once.
 
 ## What we got wrong
 - **That a replaced machine which wakes would show at once in the simulator.** The first 1,900 seeds were clean, since it usually hears of its successor before it answers. A later one showed its own owner a stale value. That is the word's bound, and the judge now excuses just that.

@@ -9,7 +9,7 @@ from .scenarios import KILLS, SCENARIOS, hail, scenario
 PLAYED_AGAIN = [
     "backups_under_kills",
     "failover_after_each_fault",
-    "failover_of_a_service_just_named",
+    "failover_amid_moves",
     "failover_with_lost_memory",
     "fleet_grows_and_shrinks",
     "harms_with_six_replicas",

@@ -187,6 +187,22 @@ fn a_vote_of_a_host_that_has_been_taken_over_unawares_is_never_lost() {
 }
 
 #[test]
+fn a_guardians_move_needs_no_fence_and_a_crash_at_any_step_of_it_loses_nothing() {
+    for steps in (0..20).chain([200]) {
+        let (mut stage, owner, store) = with_word();
+        let txn = stage.transact(owner, &[store]);
+        let now = stage.now;
+        stage.host(4).move_guardian(now, 4, 5, Some(9)).unwrap();
+        stage.crawl_ms(steps, 1);
+        let has_moved = stage.host(4).replicas().roster(4).unwrap().members.contains(&9);
+        assert!(has_moved || steps < 200);
+        assert_eq!(stage.counter(4, "gaps_closed_by_fence"), 0);
+        stage.restart_daemon(4);
+        assert_finds(&mut stage, &[txn]);
+    }
+}
+
+#[test]
 fn a_readers_end_waits_for_the_guardians_of_its_birth_host() {
     let (mut stage, owner, store) = with_word();
     cut_off_guardians(&mut stage, &[0]);
