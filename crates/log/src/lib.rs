@@ -49,7 +49,7 @@ use self::{
     readback::Readback,
     recovery::Found,
     retry::Retries,
-    segments::{SPARES_MAX, Segments},
+    segments::{Segments, Spares},
     slack::Slack,
 };
 
@@ -412,14 +412,15 @@ impl SharedLog {
         self.segments.is_short_of_space() || self.retries.is_disk_full()
     }
 
-    /// Keeps so many bytes for the cleaner. Spares hold them, a segment more and its mirror, as far as
-    /// they can, since others may fill the disk at any time.
-    pub fn set_reserve(&mut self, bytes: u64) {
+    /// Keeps `bytes` for the cleaner. Spares hold them, a segment more and its mirror, since others may fill
+    /// the disk at any time. If the disk has room, they hold `welcome_bytes` in all.
+    pub fn set_reserve(&mut self, bytes: u64, welcome_bytes: u64) {
         let segment_bytes = u64::from(self.segments.segment_bytes());
         self.reserve_bytes =
             if planted!("reserve-is-capped") { bytes.min(3 * segment_bytes) } else { bytes };
-        let spares = self.reserve_bytes.div_ceil(segment_bytes) + 1 + u64::from(self.is_mirrored);
-        self.segments.want_spares(spares, self.head(), self.is_cramped(0));
+        let spares = |bytes: u64| bytes.div_ceil(segment_bytes) + u64::from(self.is_mirrored);
+        let (needed, welcome) = (spares(self.reserve_bytes) + 1, spares(welcome_bytes));
+        self.segments.want(Spares { needed, welcome });
     }
 
     /// The last file does not count, since the segment before it needs a mirror.
@@ -440,19 +441,21 @@ impl SharedLog {
     }
 
     /// Whether it is cramped, or would be if it got no more files. Room that the disk says it has may be
-    /// gone when the log asks for it, so new work waits until the spares hold the reserve.
+    /// gone when the log asks for it, so whatever can wait does so until the spares hold it.
     pub fn lacks_spares_for(&self, bytes: usize) -> bool {
-        // All spares but the mirror, less what may be written while the next one is made.
-        let segment_bytes = u64::from(self.segments.segment_bytes());
-        let held_max = (SPARES_MAX - 1) * segment_bytes - segment_bytes / 2;
-        let needed = (self.reserve_bytes + bytes as u64).min(held_max) + self.mirror_bytes();
         self.is_cramped(bytes)
             || self.reserve_bytes > 0
                 && !planted!("no-reserve")
-                && self.segments.room_in_files_after(self.open.end()) < needed
+                && self.held_bytes() < self.reserve_bytes + bytes as u64
     }
 
-    /// The size of the spare files that it has only because it was short of room.
+    /// The room in the files that it has.
+    pub fn held_bytes(&self) -> u64 {
+        let bytes = self.segments.held_after(self.open.end(), self.marks.floor);
+        bytes.saturating_sub(self.mirror_bytes())
+    }
+
+    /// The size of the spare files that it has no use for.
     pub fn surplus_spare_bytes(&self) -> u64 {
         self.segments.surplus_spares(self.head()) * u64::from(self.segments.segment_bytes())
     }
@@ -510,7 +513,6 @@ impl SharedLog {
             Ok(Done::Labelled { file, label, free_bytes }) => {
                 self.segments.handle_measured(now, free_bytes);
                 self.segments.handle_labelled(file, label);
-                self.segments.review_shortage(self.head(), self.is_cramped(0));
             }
             Ok(Done::Measured { free_bytes }) => self.segments.handle_measured(now, free_bytes),
             Ok(Done::Removed { files }) => self.segments.handle_removed(files),
@@ -527,6 +529,7 @@ impl SharedLog {
                 out.stop(error);
             }
         }
+        self.segments.review(now, self.head());
     }
 
     fn advance_durable_marks(&mut self) {
@@ -540,6 +543,7 @@ impl SharedLog {
         if self.stopped {
             return;
         }
+        self.segments.review(now, self.head());
         self.waits_since = self.waits_since.or(Some(now)).filter(|_| self.wanted > self.durable);
         while let Some(work) = self.retries.pop_due(now) {
             out.request(DiskRequest(work));
@@ -559,10 +563,12 @@ impl SharedLog {
         if self.chore_at().is_some_and(|at| at <= now) {
             let marks = marks();
             let sent = self.is_mirrored.then(|| self.sent());
-            let chore = self.segments.start_chore(marks, self.head(), sent, self.is_cramped(0));
+            let chore = self.segments.start_chore(marks, self.head(), sent);
             match &chore {
                 Work::Create { .. } => out.count("log_segments_created"),
-                Work::Remove { files } => out.add("log_segments_removed", files.len() as u64),
+                Work::Remove { files } | Work::Shorten { files, .. } => {
+                    out.add("log_segments_removed", files.len() as u64)
+                }
                 _ => out.count("log_segments_reused"),
             }
             out.request(DiskRequest(chore));
@@ -577,7 +583,7 @@ impl SharedLog {
     }
 
     fn chore_at(&self) -> Option<Time> {
-        self.segments.chore_at(self.reusable_below(), self.head(), self.is_cramped(0))
+        self.segments.chore_at(self.reusable_below(), self.head())
     }
 
     fn reusable_below(&self) -> u64 {

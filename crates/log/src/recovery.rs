@@ -37,7 +37,7 @@ use super::{
     disk::{self, Storage, read_what_is_left, write_durably},
     format::{Batch, HEADER_BYTES, Header, Identity, LABEL_BYTES, Label, Marks, Position},
     mirror::{self, End},
-    segments::{SPARES_MAX, Segments},
+    segments::Segments,
 };
 use crate::{Config, Error};
 
@@ -632,8 +632,8 @@ impl Survey {
         mut lost_pages: Vec<u32>,
         is_mirrored: bool,
     ) -> Result<VecDeque<u64>, Error> {
-        // A backlog that the crash took may have left many more spares, and no chore removes those.
-        let kept: Vec<_> = (self.marks.floor..=end.segment + SPARES_MAX)
+        // The spares hold the reserve, and others might take their room if they were given up.
+        let kept: Vec<_> = (self.marks.floor..)
             .map_while(|segment| Some((segment, *self.files.get(&segment)?)))
             .collect();
         let Self { format, identity, segment_bytes, marks, .. } = *self;

@@ -240,43 +240,38 @@ fn the_reserve_has_room_for_the_frames_of_a_save() {
     }
 }
 
-/// In a shortage it keeps its whole reserve as spare files, which others cannot take.
-#[test]
-fn a_log_gives_back_the_spares_of_a_shortage_once_it_has_room_and_goes_on() {
-    let [was_short, never_short] = [Some(70), None].map(|segments: Option<u64>| {
-        let mut world = with_a_long_ledger(8);
-        for (segments, lsns) in [(segments, 0..300), (None, 300..600)] {
-            let storage = &mut world.processes.get_mut(&world.runs[3]).unwrap().storage;
-            storage.set_capacity(segments.map(|it| it * u64::from(SHORT_SEGMENT_BYTES)));
-            for lsn in lsns {
-                world.force_record(record("busy", lsn));
-                world.force_record(Tail { server: "busy".into(), lsn, kept_bytes: 0 });
-            }
-            world.pass(ms(30_000));
-        }
-        assert_eq!(world.count("log_disk_full") > 0, segments.is_some());
-        world.process(3).storage.used_bytes() / u64::from(SHORT_SEGMENT_BYTES)
-    });
-    assert!(was_short <= never_short + 4, "it keeps {was_short} segments, not {never_short}");
-}
-
-// Known issue: journal/bugs/idle-log-keeps-the-spares-of-a-shortage.md
-#[test]
-#[should_panic(expected = "it keeps further spares")]
-fn a_log_that_has_met_its_quota_keeps_no_more_at_rest_than_one_that_never_has() {
-    for segments in [None, Some(70)] {
-        let mut world = with_a_long_ledger(8);
+/// Host 3 takes 300 records with each of these limits, in segments, and rests for 30 s after each time. Returns how
+/// many files it then has.
+fn files_at_rest(limits: &[Option<u64>]) -> u64 {
+    let mut world = with_a_long_ledger(8);
+    for (segments, first) in limits.iter().zip((0..).step_by(300)) {
         let storage = &mut world.processes.get_mut(&world.runs[3]).unwrap().storage;
         storage.set_capacity(segments.map(|it| it * u64::from(SHORT_SEGMENT_BYTES)));
-        for lsn in 0..300 {
+        for lsn in first..first + 300 {
             world.force_record(record("busy", lsn));
             world.force_record(Tail { server: "busy".into(), lsn, kept_bytes: 0 });
         }
-        world.pass(ms(30_000));
-        let bytes = world.process(3).replicas.surplus_spare_bytes();
-        assert!(bytes == 0 || segments.is_some());
-        assert_eq!(bytes, 0, "it keeps further spares");
+        // This world wakes no idle host, which would then never make its last save.
+        for _ in 0..300 {
+            world.turn(world.runs[3], |_, _| {});
+            world.pass(ms(100));
+        }
     }
+    assert_eq!(world.count("log_disk_full") > 0, limits[0].is_some());
+    assert_eq!(world.process(3).replicas.surplus_spare_bytes(), 0, "it keeps further spares");
+    world.process(3).storage.used_bytes() / u64::from(SHORT_SEGMENT_BYTES)
+}
+
+#[test]
+fn a_log_gives_back_the_spares_of_a_shortage_once_it_has_room_and_goes_on() {
+    let [was_short, never_short] = [Some(70), None].map(|it| files_at_rest(&[it, None]));
+    assert!(was_short <= never_short + 4, "it keeps {was_short} segments, not {never_short}");
+}
+
+#[test]
+fn a_log_that_has_met_its_quota_keeps_no_more_at_rest_than_one_that_never_has() {
+    let [is_short, never_short] = [Some(70), None].map(|it| files_at_rest(&[it]));
+    assert!(is_short <= never_short + 4, "it keeps {is_short} segments, not {never_short}");
 }
 
 #[test]
@@ -404,9 +399,7 @@ fn a_log_wins_back_its_garbage_under_a_quota() {
     assert_outlives_a_quota(false);
 }
 
-// Known issue: journal/bugs/quota-met-in-a-rush.md
 #[test]
-#[should_panic(expected = "stays full")]
 fn a_guardian_that_meets_its_quota_while_it_catches_up_keeps_its_reserve() {
     assert_outlives_a_quota(true);
 }
@@ -480,9 +473,7 @@ fn a_guardian_whose_disk_is_too_small_for_a_checkpoint_catches_up_once_that_is_c
     }
 }
 
-// Known issue: journal/bugs/no-room-for-a-checkpoint.md
 #[test]
-#[should_panic(expected = "stays full")]
 fn a_checkpoint_that_does_not_fit_beside_the_last_one_stalls_nobody() {
     assert_outlives_full_disks(14, 0, 0);
 }
@@ -516,9 +507,7 @@ fn assert_outlives_a_sudden_quota(seed: u64) {
     assert!((0..4).all(is_well), "seed {seed} stays full");
 }
 
-// Known issue: journal/bugs/trim-was-skipped-or-too-short.md
 #[test]
-#[should_panic(expected = "stays full")]
 fn a_log_with_a_large_ledger_goes_on_when_it_suddenly_gets_no_more_files() {
     (0..20).for_each(assert_outlives_a_sudden_quota);
 }

@@ -213,7 +213,9 @@ impl Cleaner {
     }
 
     pub fn set_reserve(&self, groups: &[Group], turn: &mut Turn) {
-        turn.disk.log.set_reserve(reserve(groups, turn));
+        let bytes = reserve(saved_from(groups), groups, turn);
+        let for_save = self.next_save.map_or(0, |_| room_for_a_save(groups, turn));
+        turn.disk.set_reserve(bytes, for_save);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -269,6 +271,7 @@ impl Cleaner {
         turn.disk.log.end_save(save);
         turn.disk.take_news();
         (self.next_save, self.rests_with) = (None, is_clean.then(|| live_bytes(groups, turn)));
+        self.set_reserve(groups, turn);
         turn.out.count("saves");
     }
 
@@ -316,7 +319,12 @@ impl Cleaner {
             self.pass = self
                 .continue_trim(groups, turn)
                 .or_else(|| horizon(&mut self.sweep, groups, turn))
+                .and_then(|horizon| affordable(horizon, groups, turn))
                 .map(|horizon| Pass::begin(horizon, groups, turn));
+        }
+        if self.pass.is_some() {
+            // It may have saved, and then needs no room for that any more.
+            self.set_reserve(groups, turn);
         }
         if self.wake_at(turn.disk).is_none_or(|due| due > turn.now) {
             return;
@@ -363,21 +371,53 @@ impl Cleaner {
     }
 }
 
-/// The room that one pass may need before it frees any: for a segment of records, for all that it
-/// saves with their frames, and for the last entries that were let in. A new log takes it at once, since
-/// others may fill the disk before the log has anything to clean.
-fn reserve(groups: &[Group], turn: &Turn) -> u64 {
-    turn.disk.limits.frame_bytes as u64 * 3 / 2 + room_to_save(groups, turn)
+/// The room that the spares must hold for the cleaner's next save, if the last began in this segment. The garbage
+/// before that is won back without a save, so it is as good as a spare.
+fn reserve(saved_from: u64, groups: &[Group], turn: &Turn) -> u64 {
+    let (log, segment_bytes) = (&turn.disk.log, turn.disk.limits.frame_bytes as u64);
+    let records = |Group { store, .. }: &Group| match store.awaits_index() {
+        true => store.named_bytes() - store.saved_bytes(),
+        false => store.index.live_bytes(),
+    };
+    let records = groups.iter().map(records).fold(0, u64::saturating_add);
+    let until = saved_from.min(turn.disk.first_hole.unwrap_or(u64::MAX));
+    let garbage = (until.saturating_sub(*log.segments().start()) * segment_bytes)
+        .saturating_sub(log.footprint(records / 8).saturating_mul(9));
+    // Records that are not in an index yet may have to be copied at any time.
+    let unindexed = groups.iter().map(|group| group.store.unindexed_bytes() as u64).sum();
+    room_to_save(groups, turn).saturating_sub(garbage).max(unindexed)
 }
 
-/// A frame that does not fit leaves the end of a segment unused.
+/// The segment in which the oldest snapshot begins that is still needed.
+fn saved_from(groups: &[Group]) -> u64 {
+    groups.iter().map(|group| group.store.saved_in).min().unwrap_or_default()
+}
+
+/// A pass stops short of the last save unless the spares hold another. One that cannot waits for them.
+fn affordable(horizon: u64, groups: &[Group], turn: &Turn) -> Option<u64> {
+    let log = &turn.disk.log;
+    if turn.disk.holds(room_to_save(groups, turn)) {
+        Some(horizon)
+    } else if saved_from(groups) > *log.segments().start() {
+        Some(horizon.min(saved_from(groups)))
+    } else {
+        (!turn.disk.awaits_spares_for(0)).then_some(horizon)
+    }
+}
+
+/// A frame that does not fit leaves up to a chunk unused at the end of each segment that the save fills.
 fn room_to_save(groups: &[Group], turn: &Turn) -> u64 {
-    saved_bytes(groups, turn) * 9 / 8
+    let (bytes, limits) = (saved_bytes(groups, turn), turn.disk.limits);
+    bytes + bytes / limits.frame_bytes as u64 * limits.chunk_bytes as u64
 }
 
 /// A save that wins nothing back must leave the reserve to the passes that do.
+fn room_for_a_save(groups: &[Group], turn: &Turn) -> u64 {
+    room_to_save(groups, turn) + reserve(*turn.disk.log.segments().end(), groups, turn)
+}
+
 fn has_room_to_save(groups: &[Group], turn: &Turn) -> bool {
-    !turn.disk.log.lacks_spares_for(room_to_save(groups, turn) as usize)
+    !turn.disk.log.is_cramped(0) && turn.disk.holds(room_for_a_save(groups, turn))
 }
 
 /// It must count all that a pass writes again, or each pass would leave enough to call for the next.
@@ -438,7 +478,10 @@ fn horizon(sweep: &mut Sweep, groups: &[Group], turn: &Turn) -> Option<u64> {
     let garbage = ((newest - oldest) * segment_bytes).saturating_sub(live);
     let worth_it = if disk.needs_room() {
         // As a rule, large records leave at most a quarter of each segment unused.
-        let is_worth_it = (garbage >= live / 3 + segment_bytes || sweep.goes_on(garbage, disk))
+        // A disk that takes no entries has nothing better to do.
+        let is_worth_it = (garbage >= live / 3 + segment_bytes
+            || sweep.goes_on(garbage, disk)
+            || disk.log.is_cramped(disk.limits.batch_bytes))
             && sweep.lap.goes_on((live, applied_entries(groups)), disk);
         // A pass takes room before it frees any. One after another, they could prolong the shortage.
         (is_worth_it && !disk.log.is_making_room(turn.now)).then_some(oldest + 1)
