@@ -1,6 +1,5 @@
 ---
-state: open
-kind: full disk
+state: fixed
 ---
 # A log that has met its disk's limit keeps more files at rest than one that never has
 
@@ -12,10 +11,12 @@ At rest, a host on a disk with a quota kept 38 files, of which 26 were in use. T
 ## The cause
 In a shortage a log keeps [its whole reserve](reserve-ran-out.md) as spare files, where it otherwise keeps four. It gives them back only as it writes on. Its garbage may meanwhile be as large as what is live.
 
-## Why it stays for now
-To remove those spares would let others on a full disk take the room that the cleaner needs, and the log could then stay full for ever. To clean harder could keep an idle log busy for ever. A log of a fixed size would end both.
+## The fix
+A shortage no longer changes what a log keeps. Every log [holds its whole reserve](../reserving-space.md), and the garbage before its last save counts towards that. Spares beyond it are removed after half a second.
+So an idle log has about two saves' worth of files with a quota or without, and `Rest` has no allowance for quotas any more.
 
-So on a disk with a quota, the judge leaves out the spares beyond the usual four, but never more bytes than [its count of what is live omits](judge-undercounts-long-numbers.md), three times over. Without that, one seed of the first 20,000 failed.
+A log with a large ledger can still have more than four spares. It needs them, or [it could not clean](trim-was-skipped-or-too-short.md) once others have filled the disk.
 
 ## Tests
-`a_log_that_has_met_its_quota_keeps_no_more_at_rest_than_one_that_never_has` is expected to fail.
+`a_log_that_has_met_its_quota_keeps_no_more_at_rest_than_one_that_never_has` was expected to fail. It demanded at most four spares. It now demands none that the log has no use for, and compares the files of both logs: 70 and 66.
+The two seeds pass with the strict judge.
