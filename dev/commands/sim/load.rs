@@ -9,9 +9,9 @@ use amalgam_daemon::setup::replicas_default;
 use amalgam_lab::{
     history::FaultKind,
     trace::{Trace, Transaction, ops},
-    workload::{CYCLE_PAUSE_US, Part, Workload},
+    workload::{Part, Workload},
 };
-use amalgam_sim::load::{Conditions, Ending, Overheads, Story, play};
+use amalgam_sim::load::{Conditions, Ending, Overheads, Ring, Story, play};
 use amalgam_wire::Reason;
 
 const REASONS: [Reason; 5] =
@@ -112,27 +112,30 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
 
 /// Those of `--waits` and `--cycles`, which the table leaves out.
 fn print_waits_and_cycles(trace: &Trace, stories: &[Story]) {
-    let (mut waiters, mut aborted, mut cycles) = (0, 0, BTreeMap::<u64, Option<u64>>::new());
+    let (mut waiters, mut aborted, mut cycles) = (0, 0, BTreeMap::<u64, Vec<_>>::new());
     for (transaction, story) in trace.transactions.iter().zip(stories) {
         match Part::of(transaction.id) {
             Part::Mix => {}
             Part::Convoy => (waiters, aborted) = (waiters + 1, aborted + story.aborts.len()),
-            Part::Cycle(cycle) => {
-                let closed_us = transaction.at_us + CYCLE_PAUSE_US;
-                let victims = story.aborts.iter().filter(|(_, reason)| *reason == Reason::Deadlock);
-                let took_us = cycles.entry(cycle).or_default();
-                *took_us = victims.map(|it| it.0.saturating_sub(closed_us)).chain(*took_us).min();
-            }
+            Part::Cycle(cycle) => cycles.entry(cycle).or_default().push(story),
         }
     }
     if waiters > 0 {
         println!("{aborted} of {waiters} waiters were aborted");
     }
     if !cycles.is_empty() {
-        let mut took = Vec::from_iter(cycles.values().flatten().copied());
+        let (mut took, mut closed) = (Vec::new(), 0);
+        for members in cycles.values() {
+            let ring = Ring::of(members.iter().copied());
+            closed += usize::from(ring != Ring::NeverClosed);
+            if let Ring::BrokenAfter(us) = ring {
+                took.push(us);
+            }
+        }
         let [p50, p99] = [50, 99].map(|percent| percentile(&mut took, percent));
         let (broken, all) = (took.len(), cycles.len());
-        println!("{broken} of {all} cycles got a victim: after {p50} ms, or {p99} at p99");
+        println!("{closed} of {all} cycles closed, and {broken} of those got a victim");
+        println!("that took {p50} ms, or {p99} at p99");
     }
 }
 

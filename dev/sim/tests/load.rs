@@ -6,7 +6,7 @@ use amalgam_lab::{
     trace::{Trace, Transaction, ops},
     workload::Workload,
 };
-use amalgam_sim::load::{Conditions, Ending, Overheads, Story, play};
+use amalgam_sim::load::{Conditions, Ending, Overheads, Ring, Story, play};
 use amalgam_wire::Reason;
 
 /// The standard mix, with round trips so long that its hottest keys are at their limit.
@@ -447,10 +447,18 @@ fn assert_cycles_are_broken(load: (Trace, Conditions), slowness: u32) {
     assert!(broken == [10; 8], "a cycle stood: of ten, the seeds broke {broken:?} in time");
 }
 
-/// How many of ten cycles beside this load end as deadlocks within so many seconds.
+/// Of ten rings beside this load, how many end as deadlocks within so many seconds of closing, or never close.
 fn cycles_broken(load: (Trace, Conditions), slowness: u32, seed: u64, seconds: u64) -> usize {
+    let rings = rings(load, slowness, seed, seconds + 3);
+    let never_closed = rings.iter().filter(|&&it| it == Ring::NeverClosed).count();
+    assert!(never_closed <= 5, "too few have closed: {rings:?}");
+    let is_in_time = |it: &&Ring| matches!(it, Ring::BrokenAfter(us) if *us < seconds * 1_000_000);
+    never_closed + rings.iter().filter(is_in_time).count()
+}
+
+/// What becomes of them, if the run goes on for so many seconds after the load.
+fn rings(load: (Trace, Conditions), slowness: u32, seed: u64, seconds: u64) -> Vec<Ring> {
     let (mut trace, conditions) = load;
-    const CLOSED_US: u64 = 1_500_000;
     let member = |id: u64| {
         let next = id / 3 * 3 + (id + 1) % 3;
         let add = |host| format!(r#"{{"op":"add","host":{host},"service":0,"key":"r","delta":1}}"#);
@@ -464,11 +472,7 @@ fn cycles_broken(load: (Trace, Conditions), slowness: u32, seed: u64, seconds: u
     trace.transactions.splice(..0, Trace::read(text.as_bytes()).unwrap().transactions);
     let (cpu, drain) = (conditions.cpu * slowness, Duration::from_secs(seconds));
     let (stories, _) = play(&trace, Conditions { cpu, drain, ..conditions }, seed);
-    let is_broken = |ring: &&[Story]| {
-        let mut aborts = ring.iter().flat_map(|story| &story.aborts);
-        aborts.any(|&(at, why)| why == Reason::Deadlock && at < CLOSED_US + seconds * 1_000_000)
-    };
-    stories[..30].chunks(3).filter(is_broken).count()
+    stories[..30].chunks(3).map(|ring| Ring::of(ring.iter())).collect()
 }
 
 /// From the first moment, 48 hosts are offered a little more than their network carries.

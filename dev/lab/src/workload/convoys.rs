@@ -20,7 +20,7 @@ const CHAIN_LENGTH: u64 = 10;
 const DRAIN_MS: u32 = 120_000;
 
 /// For this long the members of a cycle keep their first cells before they ask for each other's.
-pub const CYCLE_PAUSE_US: u64 = 300_000;
+const CYCLE_PAUSE_US: u64 = 300_000;
 const CYCLE_LENGTH_MAX: u64 = 8;
 
 /// Above every id of the standard mix. Each cycle has [`CYCLE_LENGTH_MAX`] ids.

@@ -14,7 +14,7 @@ use std::{
 };
 
 pub use bursts::Bursts;
-pub use convoys::{CYCLE_PAUSE_US, Part};
+pub use convoys::Part;
 use keys::Keys;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 

@@ -4,6 +4,7 @@
 
 mod owner;
 mod plan;
+mod rings;
 mod server;
 
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
@@ -16,10 +17,11 @@ use amalgam_lab::{
 };
 use amalgam_wire::{HostId, Reason};
 
+pub use self::rings::Ring;
 use self::{
     owner::{Birthplace, Owner},
     plan::Plan,
-    server::Server,
+    server::{Server, Waits},
 };
 pub use crate::world::Overheads;
 use crate::{
@@ -66,6 +68,8 @@ pub struct Story {
     pub held_back: Duration,
     /// The longest that a try waited for the answer to its request to commit.
     pub slowest_decision: Duration,
+    /// When its last step first had to wait for a lock.
+    pub last_step_waited_at: Option<u64>,
 }
 
 /// How a transaction's last try ended.
@@ -85,7 +89,7 @@ pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Co
     let quick = Conditions { cpu: Duration::ZERO, slow_cpu: Duration::ZERO, ..conditions };
     let mut world = World::new(mix(trace.header.hosts.into(), quick), Dice::new(seed), None);
     world.is_judged = false;
-    let plan = Rc::new(Plan::new(trace));
+    let (plan, waits) = (Rc::new(Plan::new(trace)), Waits::default());
     let places: Vec<_> =
         (0..trace.header.hosts).map(|host| Rc::new(RefCell::new(Birthplace::new(host)))).collect();
     for (index, it) in trace.transactions.iter().enumerate() {
@@ -95,7 +99,9 @@ pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Co
         for index in 0..trace.header.services.len() as u16 {
             let (plan, is_volatile) = (plan.clone(), trace.header.is_volatile(index));
             let state = if is_volatile { Durability::Volatile } else { Durability::Recoverable };
-            world.add_process(machine, role(move || Server::new(plan.clone(), index, state)));
+            let waits = waits.clone();
+            let server = move || Server::new(plan.clone(), waits.clone(), index, state);
+            world.add_process(machine, role(server));
         }
         let (plan, place) = (plan.clone(), place.clone());
         world.add_process(machine, role(move || Owner::new(plan.clone(), place.clone())));
@@ -129,6 +135,10 @@ pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Co
     counters.iter_mut().for_each(|(name, count)| *count -= before.get(name).unwrap_or(&0));
     let mut stories = vec![Story::default(); trace.transactions.len()];
     places.iter().for_each(|place| place.borrow_mut().tell(&mut stories));
+    for (index, story) in stories.iter_mut().enumerate() {
+        story.last_step_waited_at =
+            waits.borrow().get(&plan.last_step(index)).map(|at| at.0 - START.0);
+    }
     (stories, counters)
 }
 

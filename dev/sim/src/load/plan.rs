@@ -63,6 +63,12 @@ impl Plan {
         }
     }
 
+    /// The last step of the transaction at this place in the trace.
+    pub fn last_step(&self, index: usize) -> StepId {
+        let Kind::Sequence(ids) = &self.0[index].1 else { unreachable!("it begins with those") };
+        ids.end - 1
+    }
+
     fn reserve(&mut self, count: usize, parent: Option<StepId>) -> Range<StepId> {
         let first = self.0.len();
         self.0.resize_with(first + count, || (parent, Kind::Sleep(Duration::ZERO)));

@@ -1,12 +1,13 @@
 //! One of a trace's services: the SDK's store, and a walk for the steps that are nested in a call.
 
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use amalgam::{
     locks::Mode,
     server::Offer,
     store::{Addition, Durability, Hurdle, Machine, Operation, Step},
 };
+use amalgam_core::Time;
 use amalgam_wire::{
     Abort, Answer, Reason, TxnId,
     local::{End, Interrupt, Invoke, Notice},
@@ -21,8 +22,12 @@ const ALARM: u64 = 0;
 /// As large as one of the lab's cells.
 const VALUE: Bytes = Bytes::from_static(&[0; 20]);
 
+/// When each step first had to wait for a lock.
+pub type Waits = Rc<RefCell<BTreeMap<StepId, Time>>>;
+
 pub struct Server {
     plan: Rc<Plan>,
+    waits: Waits,
     index: u16,
     durability: Durability,
     store: Machine,
@@ -41,10 +46,10 @@ struct Task {
 }
 
 impl Server {
-    pub fn new(plan: Rc<Plan>, index: u16, durability: Durability) -> Self {
+    pub fn new(plan: Rc<Plan>, waits: Waits, index: u16, durability: Durability) -> Self {
         let store = Machine::new(&service_name(index), durability);
         let (tasks, txns) = Default::default();
-        Self { plan, index, durability, store, tasks, txns, last_task: 0, alarm: None }
+        Self { plan, waits, index, durability, store, tasks, txns, last_task: 0, alarm: None }
     }
 
     fn invoke(&mut self, Invoke { call, txn, mut payload, .. }: Invoke, cx: &mut Context) {
@@ -73,6 +78,9 @@ impl Server {
                 }
             }
         };
+        if matches!(step, Step::Wait(Hurdle::Lock(..))) {
+            self.waits.borrow_mut().entry(task.step).or_insert(cx.now);
+        }
         task.hurdle = None;
         match (step, *then) {
             (Step::Wait(hurdle), _) => task.hurdle = Some(hurdle),
@@ -158,7 +166,7 @@ impl Actor for Server {
     }
 
     fn disconnected(&mut self, _: &mut Context) {
-        *self = Self::new(self.plan.clone(), self.index, self.durability);
+        *self = Self::new(self.plan.clone(), self.waits.clone(), self.index, self.durability);
     }
 }
 
