@@ -1,6 +1,7 @@
 # Choosing victims, and making sure of them
 
-> The victims of a large knot are now [found by a sieve](sweeps.md#choosing-victims-in-linear-time). The rest stands.
+> The victims of a large knot are now [found by a sieve](sweeps.md#choosing-victims-in-linear-time). A cycle is now
+> [confirmed before its victim is chosen](confirm-first.md), so accusations have no precedence. The rest stands.
 
 Figures are from `amalgam sim-deadlock`, seed 1.
 

@@ -1,5 +1,8 @@
 # Sweeps: every cycle in time, among 100,000 waits
 
+> A sweep now [confirms its knots before it chooses victims](confirm-first.md). That replaces the lasting cycles, the second asking and the routes over
+> a cycle's own links that are described here.
+
 Figures are from the simulator of `amalgam sim-deadlock`, seed 1 unless it says otherwise. Simulated time counts the network and not the
 CPU. CPU figures are wall time on a machine that many shared, and vary by a factor of two. "Before" is the detector as it was until
 the commit "A sweep asks hosts, not transactions", with the same scenarios carried over to it.

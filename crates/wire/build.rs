@@ -44,7 +44,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .type_attribute(".amalgam.txn.TxnId", ordered)
         .type_attribute(".amalgam.txn.Stamp", ordered)
         .type_attribute(".amalgam.deadlock.QueueId", ordered)
-        .type_attribute(".amalgam.deadlock.Precedence", ordered)
         .type_attribute(".amalgam.deadlock.Rank", ordered)
         .type_attribute(
             ".amalgam.fleet.NameService",

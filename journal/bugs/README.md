@@ -24,11 +24,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After an abort, a Java transaction that is in MariaDB's `SLEEP()` can keep its rows for 2 s](java-sleeping-statement-is-ended-late.md) | open |
 |  | [A Java cycle lasts until a deadline if it passes through a resource that is registered unchecked](java-waits-outside-the-pools-are-not-seen.md) | open |
 |  | [A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when MariaDB does not say who holds its lock or after a plain `suspend`](java-waits-that-mariadb-hides.md) | open |
-| H9 | [A deadlock of tens of thousands of waits can be broken late, above all on hosts with only part of a core](knots-on-starved-hosts.md) | open |
 |  | [A call that starts beside a running one is vetoed for a key that an earlier, finished call has used](late-joining-call-clashes-with-an-earlier-one.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
-| S5 | [Hostile servers of several users can delay the breaking of a deadlock among their own callers, if an honest server has very many waits in it, or the hosts are overloaded](liars-of-many-users-can-shield-a-cycle.md) | open |
 |  | [A stall at hot keys can turn away owners that do not retry, if its backlog lasts for over a second, or if the keys are PostgreSQL's](long-stall-turns-owners-away.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
@@ -46,7 +44,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
 |  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
-| H21 | [A deadlock through a host whose answers are over 700 ms later than the others' can stand for over 3 s](slow-hosts-delay-their-cycles.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
 |  | [Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it](small-fleet-recovers-slowly-from-a-full-network.md) | open |
@@ -463,6 +460,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | L5 | [The files of a damaged log were deleted while they were the last copy](kept-files-deleted.md) | fixed |
 |  | [After a relay is killed, its slow delivery runs on, and lands after later events.](killed-relays-delivery-lands-after-later-events.md) | fixed |
 | H9 | [Nothing kept a knot from growing until its cycles outlasted 3 s](knots-have-no-limit.md) | fixed |
+| H9 | [A deadlock of tens of thousands of waits could be broken late, above all on hosts with only part of a core](knots-on-starved-hosts.md) | fixed |
 |  | [Guardians called a lost commit aborted although its birth host had found the loss](known-loss-is-called-aborted-behind-a-cut.md) | fixed |
 |  | [A restored founder still hid a lost disk if the only replica that knew of it rebooted](laggard-forgot-the-founders-run.md) | fixed |
 | H9 | [Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits](large-knots.md) | fixed |
@@ -496,6 +494,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If a birth host is cut from two of its five guardians while a third's disk hangs, its commits stay undecided, with their locks, until one of those faults ends](leader-that-cannot-force-keeps-the-lead.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](leaving-leader-was-counted.md) | fixed |
 | H12 | [A bulk transfer on a slow link made cycles late](letters-behind-bulk.md) | fixed |
+| S5 | [Hostile servers of several users could delay the breaking of a deadlock among their own callers](liars-of-many-users-can-shield-a-cycle.md) | fixed |
 |  | [A limit of 0 was accepted, and stopped all work](limit-of-zero-stops-the-host.md) | fixed |
 |  | [A service's list could lose the host with its data](list-loses-its-serving-host.md) | fixed |
 |  | [`service list` showed a host without a majority as serving](list-shows-a-closed-host-as-serving.md) | fixed |
@@ -988,6 +987,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | fixed |
 |  | [Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | fixed |
 |  | [A slow guardian of an added host refused the operator's word](slow-guardian-refused-the-word.md) | fixed |
+| H21 | [A deadlock through a host whose answers are over 700 ms later than the others' could stand for over 3 s](slow-hosts-delay-their-cycles.md) | fixed |
 |  | [Python tasks that race, and take over a second between their calls, are vetoed even under `transact`](slow-parts-race-again-in-the-retry.md) | fixed |
 |  | [A veto was reported as a failure when cancelled calls took over 50 ms to return](slow-returns-hid-a-veto.md) | fixed |
 | H21 | [A cycle with a root on a host that was 800 ms slower than the rest was never broken](slow-roots-answered-in-vain.md) | fixed |

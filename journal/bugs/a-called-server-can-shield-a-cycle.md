@@ -15,6 +15,8 @@ By answering slowly it could also fill a victim's three places for confirmations
 A victim was accused of one cycle in each sweep. A server was disbelieved only if it left unchanged what it had denied, since honest servers deny and change waits all the time.
 
 ## The fix
+> The rule of this fix is gone: [knots are now confirmed before victims are chosen](../confirm-first.md), which ends the bug at its cause. Its tests stay.
+
 A sweep now first looks only at claims that have stood for 500 ms, which a lie that is renewed never has (`crates/deadlock/src/untangling.rs`). A server that has old lies in stock gains one sweep by them: if it denies a check of that look, or takes 300 ms
 over one, it is left out of the look for 3 s. Accusations of that look have precedence over the others, and places of their own. Confirmation is as it was, so no victim can be false.
 

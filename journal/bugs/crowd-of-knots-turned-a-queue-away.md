@@ -19,7 +19,7 @@ Before a sweep turns anybody away, it undoes each knot of up to 32,768 nodes tha
 Such a sweep builds its graph once more. A knot that needs several victims can still lose members for the sake of smaller ones, as the limit says.
 
 ## Tests
-`nor_does_one_through_a_long_queue_beside_a_crowd_of_knots_that_count`.
+`a_cycle_through_a_long_queue_loses_one_victim_beside_a_crowd_of_knots_that_count`.
 
 ## An independent check
 By reading, the victims of the thinning are confirmed like any other, and each look thins only once, so it ends. Its tests were run again and pass. Nothing else was tried.

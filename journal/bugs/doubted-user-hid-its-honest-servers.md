@@ -13,6 +13,8 @@ In a story, the members of a ring had also called two servers that invented wait
 Once [two servers of a user were doubted on a host](many-liars-can-shield-a-cycle.md), all its servers there were left out of the look at lasting waits. Many sites run all their servers as one user.
 
 ## The fix
+> The rule of this fix is gone: [knots are now confirmed before victims are chosen](../confirm-first.md), which ends the bug at its cause. Its tests stay.
+
 That doubt only costs a place in an earlier look. The look at lasting waits again leaves out only the servers that are doubted themselves.
 
 ## What it costs

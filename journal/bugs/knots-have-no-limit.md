@@ -28,7 +28,7 @@ The limits count work and not time. Hosts that are short of processor time [can 
 Beyond the first limit, members of real cycles end as `overload` and not as `deadlock`, and more of them than victims would have. The peers' protocol has changed.
 
 ## Tests
-`so_is_one_of_twice_as_many`, whose helper now makes its `Untangling` by a constructor, `so_is_one_of_fewer_waits_for_many_holders_each`, `a_knot_of_too_many_waits_loses_its_youngest_as_overload` and `of_more_waits_than_a_sweep_has_time_for_the_fullest_hosts_turn_away_their_newest`.
+`a_knot_of_128_000_waits_is_undone_in_time`, whose helper now makes its `Untangling` by a constructor, `a_knot_of_waits_for_many_holders_each_is_undone_in_time`, `a_knot_of_too_many_waits_loses_its_youngest_as_overload` and `of_more_waits_than_a_sweep_has_time_for_the_fullest_hosts_turn_away_their_newest`.
 
 ## An independent check
 Two attacks in memory succeeded, and are fixed: a server could have [the callers of others turned away](full-sweep-turned-bystanders-away.md), and tiny knots [the members of a ring](tiny-knots-turned-a-ring-away.md).

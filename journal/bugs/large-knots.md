@@ -22,7 +22,7 @@ The Rust lock table also looked through all of a lock's holders for each request
 It is still more than linear: 128,000 waits in one knot took 2.1 s.
 
 ## Tests
-`a_knot_of_64_000_waits_is_undone_in_one_sweep_of_few_steps` and `so_is_a_crowd_of_upgrades`, which count turns. The changes to the lock table have no test of their own.
+`a_knot_of_64_000_waits_is_undone_in_one_sweep_of_few_steps` and `a_crowd_of_upgrades_is_undone_in_one_sweep_of_few_steps`, which count turns. The changes to the lock table have no test of their own.
 
 The two first reproducers need a release build and idle cores, and were run only in a test build, on three cores of a machine with two to four times as much work as cores.
 The one with 20,000 upgrades took 3.6 to 5 s there until the lock table was mended too, and passed in its one run since. **The one with 64,000 waits did not pass there:** its longest cycle went from 22 s to

@@ -1,11 +1,10 @@
 ---
-state: open
+state: fixed
 id: S5
-kind: security
 ---
-# Hostile servers of several users can delay the breaking of a deadlock among their own callers, if an honest server has very many waits in it, or the hosts are overloaded
+# Hostile servers of several users could delay the breaking of a deadlock among their own callers
 
-S5. Small knots are no longer shielded, but large ones are.
+S5.
 Found while S5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
@@ -16,20 +15,19 @@ an honest server of the cycle has just been late with a check of old waits, or h
 A sweep may expose only one liar, which is then left out for 3 s. [Those of one user are doubted together](many-liars-can-shield-a-cycle.md), but users can still take turns. The second case is reasoned: the honest server is left out along with the liar.
 
 ## The fix
+[Every knot is now confirmed before its victims are chosen](../confirm-first.md), whatever its size and the load. A liar can say yes, which ends a cycle, or be left out. Nobody is doubted any more.
+
+## What was tried before
 Any server of an accused cycle could let it down, so the cycle must be picked after the servers have answered. While any server is doubted, a sweep that has accused somebody is followed by a *poll*. That asks about every edge of the knots at once, and chooses victims from the edges that were vouched for. The victim's root then asks only the members' roots. A liar can say yes, which ends the cycle, or be left out.
 
 An earlier daemon skips `Accusation.is_polled`, and asks the servers again as before.
 
-**What is left.** The servers share 1,024 questions evenly, and one with more edges than its share is not asked. Nor does a host poll while it is short of CPU or packets. So liars can still shield a large knot.
+**What that left.** The servers share 1,024 questions evenly, and one with more edges than its share is not asked. Nor does a host poll while it is short of CPU or packets. So liars can still shield a large knot.
 A first version asked about as many of each server's edges as fitted. In a gridlock beside slow hosts, a cycle then stood for 3.2 s, presumably since the poll's victims refuted the sweep's accusations.
 
 **What was rejected.** To leave a user out for longer only takes more users. To accuse a victim of a cycle through each server is no cure, since liars can put all of them in every cycle, and let one deny it.
 
 The liars gain little. Any one of them could abort the same transactions by a veto, or hold them until their deadlines by never replying.
 
-## Cost
-While a server is doubted, such a sweep builds its graph once more, and asks up to about 1,024 more questions.
-
 ## Tests
-`nor_do_those_of_many_users` now passes, with four tricks. So do `liars_of_many_users_keep_no_cycle_of_slow_servers_standing` and `a_poll_makes_no_victim_of_a_cycle_with_an_edge_that_is_denied`.
-`liars_of_many_users_keep_no_knot_of_many_waits_standing` is expected to fail.
+`liars_of_many_users_keep_no_knot_of_many_waits_standing`, which failed before. The other tests of liars in that file pass as they did.

@@ -14,6 +14,8 @@ If the members of a cycle had all called a dozen hostile servers, which had inve
 A sweep accuses a victim of one cycle in each [look](a-called-server-can-shield-a-cycle.md), and so may expose only one liar. Each was left out for 3 s, and they took turns.
 
 ## The fix
+> The rule of this fix is gone: [knots are now confirmed before victims are chosen](../confirm-first.md), which ends the bug at its cause. Its tests stay.
+
 The daemon tells the detector whose server each is, and a host shows a sweep the users of its doubted servers. Once a user has two of those on a host, a look without its servers there comes before the look at lasting waits.
 If it has two anywhere in the sweep, one more comes first, without any server of that user. That is a look of its own because one number need not be the same person on two hosts.
 

@@ -14,6 +14,8 @@ A victim was in two cycles, and a server of the shorter one was stopped. The oth
 The daemon went on showing the paused server's waits. Every sweep accused the victim of the same cycle, and every confirmation was abandoned.
 
 ## The fix
+> The rule of this fix is gone: [knots are now confirmed before victims are chosen](../confirm-first.md), which ends the bug at its cause. Its tests stay.
+
 A server whose answer is 300 ms overdue has its waits hidden until it gives one (`crates/deadlock/src/witnesses.rs`). While sweeps come, each server with waits is sent an empty `Check` twice a second, so several paused servers are found together.
 
 ## What it costs

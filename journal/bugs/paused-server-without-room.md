@@ -13,6 +13,8 @@ As in [the first case](paused-bystander.md), but the server had so much unread t
 Only a `Check` that had been sent was owed. So this server was never hidden, and each confirmation through it was refuted for want of room.
 
 ## The fix
+> The rule of this fix is gone: [knots are now confirmed before victims are chosen](../confirm-first.md), which ends the bug at its cause. Its tests stay.
+
 The empty `Check` is owed whether or not there was room for it. The answer to any later one settles that.
 
 ## Tests

@@ -19,4 +19,4 @@ Once a second has passed between two turns of its choosing, a sweep only accuses
 A pause while the sweep still gathers [is noticed too](sweep-paused-while-it-gathered.md), but not a link that holds up its letter. The abort is then still `overload`, and never `deadlock`.
 
 ## Tests
-`nor_on_the_word_of_waits_from_before_a_long_pause`.
+`nobody_is_turned_away_on_the_word_of_waits_from_before_a_long_pause`.

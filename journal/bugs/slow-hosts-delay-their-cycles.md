@@ -1,9 +1,8 @@
 ---
-state: open
+state: fixed
 id: H21
-kind: hang
 ---
-# A deadlock through a host whose answers are over 700 ms later than the others' can stand for over 3 s
+# A deadlock through a host whose answers are over 700 ms later than the others' could stand for over 3 s
 
 H21.
 Found while H21, which an independent review had reported, was being fixed and checked.
@@ -17,6 +16,10 @@ In the detectors' simulator, with two such hosts of eight, the worst of 210 cycl
 A cycle waits for a slow host up to five times: twice in the sweep, once for the accusation, and twice in the confirmation. A sweep also gives up on a host after 750 ms, and then only the slow hosts' own sweeps see it.
 
 ## The fix
+[A sweep now waits for a slow host twice](../confirm-first.md): for its waits, which come with its neighbours, and for its part of the confirmation. It gives up on a host after 1.2 s.
+The worst of 560 cycles, in 8 seeds, stands for 1.7 s at 400 ms, 2.3 s at 800 ms and 2.7 s at 1 s.
+
+## What was tried before
 A sweep that waited for 2.5 s was tried. At 800 ms it gave 3.9 s, and 3.6 to 4.5 s in the gridlocks, and below that it changed nothing. It was not kept: those cycles were still late, and beside a dead host it would keep its host from the next sweep for as long.
 Then a host that had been silent was also asked to send its waits with its neighbours, and a sweep waited for 1.2 s. Over four seeds the worst was 2.1 to 2.6 s at 600 ms, 2.4 to 2.9 s at 700 ms and 2.7 to 3.1 s at 800 ms.
 That was not kept either. The test below passed only by its seed, and the longer wait would cost time beside a dead host, which the promise covers, for the sake of round trips that it does not.
@@ -34,4 +37,4 @@ It was undone, since a cycle in a gridlock at 400 ms then stood for 3.2 s: `nor_
 Some limit must stay. A wait on a slow host has to be heard of, and then vouched for, or promise 4 is lost. So from 1.5 s on, no detector that compares no clocks is in time.
 
 ## Tests
-`cycles_are_broken_in_time_although_two_hosts_are_800_ms_slower` is expected to fail. `so_do_two_that_are_400_ms_slower_than_the_rest` passes.
+`cycles_are_broken_in_time_although_two_hosts_are_800_ms_slower`, which failed before, and now has eight seeds.

@@ -13,6 +13,8 @@ Four servers each answered every `Check` after 600 or 750 ms. Of 60 rings throug
 It came with the fix for [a paused server](paused-bystander.md). A server that had owed an answer for 300 ms was hidden, however long it usually took. Each is asked about every second sweep, so one or another was hidden from them all.
 
 ## The fix
+> The rule of this fix is gone: [knots are now confirmed before victims are chosen](../confirm-first.md), which ends the bug at its cause. Its tests stay.
+
 A server is hidden when its answer is 300 ms later than its last ones were. Those count for 1.2 s at most.
 
 ## What it costs

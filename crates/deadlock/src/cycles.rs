@@ -1,8 +1,13 @@
 //! Finds a short cycle through a given transaction, many times over in one graph.
 //!
-//! It walks the graph's [outline](super::outline) both ways, and ends as soon as either way does or they
-//! meet. A *run* is a stretch of obstacles of which each leads to the one before. So the walks meet as soon as
+//! It walks the graph's [outline](super::outline) both ways, always on the side that has less ahead of it, and
+//! ends as soon as either way does or they meet.
+//!
+//! A *run* is a stretch of obstacles of which each leads to the one before. So the walks meet as soon as
 //! the one that goes ahead is further back in some run than the other, and neither has to go through a long queue.
+//!
+//! Each stop has a *level*, and no hop among those that are kept leads to a higher one. So a walk leaves out the stops
+//! that are on the wrong side of all that could close its cycle.
 
 use petgraph::{
     Direction::{self, Incoming, Outgoing},
@@ -18,6 +23,7 @@ pub(super) struct CycleFinder {
     pub outline: Outline,
     /// The first stop of each stop's run. Within a run, a stop leads to those of lower number.
     runs: Vec<u32>,
+    levels: Vec<u32>,
     ahead: Walk,
     behind: Walk,
 }
@@ -34,11 +40,12 @@ impl CycleFinder {
             is_last[stop] = true;
         }
         let (ahead, behind) = (Walk::new(&outline, Outgoing), Walk::new(&outline, Incoming));
-        Self { outline, runs, ahead, behind }
+        Self { levels: vec![0; runs.len()], outline, runs, ahead, behind }
     }
 
     /// From now on it spends nothing on the transactions that are not kept. A cycle may still start at one.
-    pub fn keep_only(&mut self, kept: &[bool]) {
+    pub fn keep_only(&mut self, kept: &[bool], levels: Vec<u32>) {
+        self.levels = levels;
         let is_kept = |stop: Stop| kept[self.outline.nodes[stop].index()];
         for walk in [&mut self.ahead, &mut self.behind] {
             for stop in self.outline.all() {
@@ -50,8 +57,12 @@ impl CycleFinder {
         }
     }
 
-    /// Keeps one after all.
-    pub fn put_back(&mut self, txn: NodeIndex) {
+    /// Keeps one after all, from which it has just searched. No levels fit one that is in a cycle.
+    pub fn put_back(&mut self, txn: NodeIndex, is_in_a_cycle: bool) {
+        if is_in_a_cycle {
+            self.levels.fill(0);
+            self.ahead.visits += self.levels.len() / 16;
+        }
         let (stop, Self { ahead, behind, .. }) = (self.outline.stop(txn), self);
         ahead.open_edges_to(stop, behind);
         behind.open_edges_to(stop, ahead);
@@ -65,28 +76,31 @@ impl CycleFinder {
         start: NodeIndex,
         within: impl Fn(NodeIndex) -> bool + Copy,
     ) -> Option<Vec<NodeIndex>> {
-        self.find_near(graph, start, within, usize::MAX)
-    }
-
-    /// The same, but it gives up after so many steps each way.
-    pub fn find_near(
-        &mut self,
-        graph: &Graph,
-        start: NodeIndex,
-        within: impl Fn(NodeIndex) -> bool + Copy,
-        steps_max: usize,
-    ) -> Option<Vec<NodeIndex>> {
-        let Self { outline, runs, ahead, behind } = self;
+        let Self { outline, runs, levels, ahead, behind } = self;
         let (start, within) = (outline.stop(start), |stop: Stop| within(outline.nodes[stop]));
+        let level = |&stop: &u32| levels[stop as Stop];
+        let lowest = behind.open_edges(start).iter().map(level).min().unwrap_or(u32::MAX);
+        let highest = ahead.open_edges(start).iter().map(level).max().unwrap_or(0);
         ahead.restart(start, runs);
         behind.restart(start, runs);
         let (last_ahead, first_behind) = loop {
-            (ahead.passed < steps_max).then_some(())?;
-            if let Some((stop, next)) = ahead.advance(within, runs, behind)? {
-                break (stop, next);
-            }
-            if let Some((stop, before)) = behind.advance(within, runs, ahead)? {
-                break (before, stop);
+            // No open edge leads to the start, so each walk takes its first step before the other can end.
+            let effort = |walk: &Walk| if walk.passed == 0 { 0 } else { 1 + walk.frontier() };
+            let (walk, level, meeting) = if effort(ahead) <= effort(behind) {
+                let meeting = ahead.advance(|it| levels[it] >= lowest && within(it), runs, behind);
+                (&*ahead, lowest, meeting)
+            } else {
+                let meeting = behind.advance(|it| levels[it] <= highest && within(it), runs, ahead);
+                (&*behind, highest, meeting.map(|it| it.map(|(stop, before)| (before, stop))))
+            };
+            match meeting {
+                Some(Some(meeting)) => break meeting,
+                Some(None) => {}
+                None => {
+                    // That makes room for the start, which closes no cycle and so will be put back.
+                    walk.reached.iter().for_each(|&stop| levels[stop as Stop] = level);
+                    return None;
+                }
             }
         };
         let mut cycle: Vec<_> = ahead.way_back(last_ahead, start).chain([start]).collect();
@@ -163,6 +177,15 @@ impl Walk {
                 self.visits += 1 + at;
             }
         }
+    }
+
+    fn open_edges(&self, from: Stop) -> &[u32] {
+        &self.edges[self.spans[from].all()][..self.spans[from].open as usize]
+    }
+
+    /// How many stops it has reached, and has yet to go on from.
+    fn frontier(&self) -> usize {
+        self.reached.len() - self.passed
     }
 
     fn restart(&mut self, start: Stop, runs: &[u32]) {

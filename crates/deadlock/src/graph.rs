@@ -4,11 +4,11 @@
 //! only neighbours would make bystanders look essential. So each claim is a node that leads both to
 //! its transaction and to the claim before it, and a wait needs just one edge, to the nearest.
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
+use std::{cmp::Reverse, sync::Arc};
 
 use amalgam_wire::{
     TxnId,
-    deadlock::{Claim, Look, Queue, Standing},
+    deadlock::{Claim, Queue, Standing},
 };
 use petgraph::graph::NodeIndex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -35,8 +35,6 @@ pub(super) type Queues = Arc<[Arc<Queue>]>;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Node {
     pub role: Role,
-    /// Of a transaction: how long it had left until its deadline, if that is known.
-    pub left_ms: u32,
     queue: u32,
     claim: u32,
 }
@@ -64,13 +62,8 @@ impl Node {
 }
 
 /// The knot of one transaction in a small graph.
-pub(super) fn knot_of<'q>(
-    txn: TxnId,
-    queues: impl Iterator<Item = &'q Arc<Queue>>,
-    active: &FxHashSet<TxnId>,
-) -> Option<Knot> {
-    let active = active.iter().map(|&txn| (txn, u32::MAX)).collect();
-    let mut builder = Builder::new(queues.cloned().collect(), active, Look::Usual);
+pub(super) fn knot_of(txn: TxnId, queues: Queues, active: FxHashSet<TxnId>) -> Option<Knot> {
+    let mut builder = Builder::new(queues, active);
     while !builder.advance() {}
     builder.knots().find(|knot| knot.contains(txn))
 }
@@ -78,9 +71,7 @@ pub(super) fn knot_of<'q>(
 /// Makes the graph of the waits among active transactions, some queues at a time.
 pub(super) struct Builder {
     queues: Queues,
-    look: Look,
-    /// With the milliseconds that each has left.
-    active: FxHashMap<TxnId, u32>,
+    active: FxHashSet<TxnId>,
     /// It goes through the queues twice: for the waiters, and then for what they wait for.
     steps: usize,
     graph: Graph,
@@ -108,9 +99,9 @@ struct Chains {
 }
 
 impl Builder {
-    pub fn new(queues: Queues, active: FxHashMap<TxnId, u32>, look: Look) -> Self {
+    pub fn new(queues: Queues, active: FxHashSet<TxnId>) -> Self {
         let (steps, graph, waiters, components) = Default::default();
-        Self { queues, look, active, steps, graph, waiters, components }
+        Self { queues, active, steps, graph, waiters, components }
     }
 
     /// Says whether the graph is whole, and its knots are known.
@@ -134,36 +125,22 @@ impl Builder {
         let (graph, queues) = (std::mem::take(&mut self.graph), self.queues.clone());
         let mut parts = std::mem::take(&mut self.components.found);
         parts.sort_by_key(|nodes| Reverse(nodes.len()));
-        Knots { inside: vec![None; graph.node_count()], graph, queues, look: self.look, parts }
-    }
-
-    /// Those that count in this look, with their places.
-    fn claims<'q>(&self, queue: &'q Queue) -> impl Iterator<Item = (u32, &'q Claim)> + use<'q> {
-        let look = self.look;
-        (0..).zip(&queue.claims).filter(move |&(at, _)| match look {
-            Look::Blameless | Look::BlamelessHere | Look::Lasting => {
-                queue.is_lasting.get(at as usize) == Some(&true)
-            }
-            Look::Usual => !queue.is_overdue(),
-            Look::Overdue => true,
-        })
+        Knots { inside: vec![None; graph.node_count()], graph, queues, parts }
     }
 
     fn add_waiters(&mut self, index: u32, queue: &Queue) {
-        for (at, claim) in self.claims(queue) {
-            if claim.standing() != Standing::Holding
-                && let Some(left_ms) = self.active.remove(&claim.txn)
-            {
-                let node = Node { role: Role::Txn, left_ms, queue: index, claim: at };
+        for (at, claim) in (0..).zip(&queue.claims) {
+            if claim.standing() != Standing::Holding && self.active.remove(&claim.txn) {
+                let node = Node { role: Role::Txn, queue: index, claim: at };
                 self.waiters.insert(claim.txn, self.graph.add_node(node));
             }
         }
     }
 
     fn add_queue(&mut self, index: u32, queue: &Queue) {
-        let entries = self.claims(queue).map(|(at, claim)| Entry {
+        let entries = (0..).zip(&queue.claims).map(|(at, claim)| Entry {
             claim,
-            obstacle: Node { role: Role::Obstacle, left_ms: u32::MAX, queue: index, claim: at },
+            obstacle: Node { role: Role::Obstacle, queue: index, claim: at },
             waiter: self.waiters.get(&claim.txn).copied(),
         });
         // Excerpts overlap, and may show a claim both before and after its grant.
@@ -201,13 +178,19 @@ impl Builder {
             self.extend(holder, &mut chains);
         }
         if waits.iter().any(|wait| others.contains_key(&wait.claim.txn)) {
+            let mut is_last = FxHashSet::default();
             for holder in holders().rev() {
-                others.entry(holder.claim.txn).or_default()[1] = later;
+                if is_last.insert(holder.claim.txn) {
+                    others.entry(holder.claim.txn).or_default()[1] = later;
+                }
                 later = self.chain(holder, later);
             }
         }
-        for wait in waits {
+        let mut is_first = FxHashSet::default();
+        for wait in waits.iter().filter(|wait| wait.waiter.is_some()) {
             let obstacles = match others.get(&wait.claim.txn) {
+                // Its chain would lead through the transaction's own earlier wait.
+                _ if !is_first.insert(wait.claim.txn) => [None, None],
                 Some(&around) => around,
                 None if wait.claim.exclusive => [chains.for_writers, None],
                 None if wait.claim.adds() => [chains.for_adders, None],
@@ -255,7 +238,6 @@ impl Builder {
 pub(super) struct Knots {
     graph: Graph,
     queues: Queues,
-    look: Look,
     /// Largest first.
     parts: Vec<Vec<NodeIndex>>,
     /// Where each node is in the knot that is being made.
@@ -266,13 +248,6 @@ impl Knots {
     /// How many waits count against the limits.
     pub fn waits(&self) -> usize {
         self.large().flatten().filter(|&&node| self.is_wait(node)).count()
-    }
-
-    /// How many servers have waits in them.
-    pub fn servers(&self) -> usize {
-        let waits = self.parts.iter().flatten().filter(|&&node| self.is_wait(node));
-        let ids = waits.map(|&node| self.graph[node].queue(&self.queues).id);
-        BTreeSet::from_iter(ids.map(|id| (id.host, id.reporter))).len()
     }
 
     /// The members without which they have no more waits and nodes than this: the youngest of the largest knots.
@@ -320,7 +295,7 @@ impl Iterator for Knots {
     /// Whatever lies beyond a knot will finish, or have its own deadlock broken. So a pool with a
     /// holder out there is not stuck.
     fn next(&mut self) -> Option<Knot> {
-        let Self { graph, queues, look, parts, inside } = self;
+        let Self { graph, queues, parts, inside } = self;
         let (mut nodes, mut part) = (parts.pop()?, Graph::default());
         nodes.sort_unstable();
         nodes.iter().for_each(|&node| inside[node.index()] = Some(part.add_node(graph[node])));
@@ -331,6 +306,6 @@ impl Iterator for Knots {
             }
         }
         nodes.iter().for_each(|node| inside[node.index()] = None);
-        Some(Knot::new(part, queues.clone(), *look))
+        Some(Knot::new(part, queues.clone()))
     }
 }

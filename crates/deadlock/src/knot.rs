@@ -3,13 +3,13 @@
 //! If one abort frees them all, the victim is the youngest for which that is so. Otherwise a
 //! [sieve](super::sieve) takes out the youngest of each cycle that it finds. Those are put back oldest
 //! first, and each that closes a cycle among those kept is a victim. Then no victim's cycle holds another
-//! victim, so none of them could be spared, and all can be confirmed at once.
+//! victim, so none of them could be spared.
 
 use std::time::Duration;
 
 use amalgam_wire::{
     Time, TxnId,
-    deadlock::{Accusation, Claim, Edge, Look, Precedence, Queue, QueueId, Standing, Step},
+    deadlock::{Accusation, Claim, Edge, Precedence, Queue, Step},
 };
 use petgraph::{Direction::Incoming, graph::NodeIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -25,35 +25,28 @@ const SOLE_VICTIM_TRIES_MAX: usize = 16;
 
 /// How many nodes are visited in one turn of the event loop, which takes a few milliseconds.
 pub(super) const VISITS_PER_TURN: usize = 1 << 17;
+/// About how often each node of a knot is visited before its victims are chosen.
+pub(super) const VISITS_PER_NODE: usize = 16;
 
 /// From this age on, the oldest member is spared even if that takes more victims, so nobody starves.
 const SENIORITY: Duration = Duration::from_secs(1);
 
-/// Each try at a more lasting cycle leaves out so many times as many members as the one before.
-const TIER_FACTOR: usize = 4;
-/// The steps for such tries, which the victims of a knot share, and the least that each gets.
-const EFFORT: usize = 1 << 19;
-const EFFORT_MIN: usize = 1 << 6;
-
 /// A knot gets as many visits as so many walks of it take, and what is then left waits for the next sweep.
 /// Otherwise one that was made to be hard could keep every host from sweeping.
 const WALKS_MAX: usize = 512;
-/// What it costs to send and confirm one edge of an accusation.
-const VISITS_PER_ACCUSED_EDGE: usize = 128;
+/// What it costs to send one edge of an accusation.
+const VISITS_PER_ACCUSED_EDGE: usize = 32;
 
 /// A flag for each node.
-type Nodes = Vec<bool>;
+pub(super) type Nodes = Vec<bool>;
 
 pub(super) struct Knot {
     graph: Graph,
     queues: Queues,
-    look: Look,
     /// Oldest first.
     members: Vec<Member>,
-    /// Rising: the time left to the member whose deadline comes second, fifth, 17th and so on.
-    tiers_ms: Vec<u32>,
-    /// How many steps one try at a more lasting cycle may take.
-    effort: usize,
+    /// Those that have been chosen already.
+    victims: FxHashSet<TxnId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,9 +95,8 @@ impl Culling {
         {
             self.suspects = picked.into_iter().rev().map(|place| members[place]).collect();
             self.suspects.iter().for_each(|suspect| self.kept[suspect.node.index()] = false);
-            self.knot.effort = EFFORT_MIN.max(EFFORT / self.suspects.len().max(1));
-            self.finder.keep_only(&self.kept);
-            self.sieve = None;
+            let levels = self.sieve.take().map(Sieve::into_levels).unwrap_or_default();
+            self.finder.keep_only(&self.kept, levels);
         }
         let (mut accusations, mut visits) = (Vec::new(), 0);
         while visits < VISITS_PER_TURN
@@ -114,18 +106,18 @@ impl Culling {
             let Self { knot, finder, kept, .. } = self;
             let is_pool = |node: &NodeIndex| knot.graph[*node].role == Role::PoolWait;
             // Without a pool, any cycle is stuck.
-            let accusation =
-                finder.find(&knot.graph, member.node, |it| kept[it.index()]).and_then(|cycle| {
-                    if !cycle.iter().any(is_pool) {
-                        let cycle = knot.most_lasting(cycle, kept, finder);
-                        return knot.accusation(member, &cycle, kept, true);
-                    }
-                    visits += knot.size();
-                    knot.accuse(member, &knot.stuck(kept), true, finder)
-                });
+            let cycle = finder.find(&knot.graph, member.node, |it| kept[it.index()]);
+            let is_in_a_cycle = cycle.is_some();
+            let accusation = cycle.and_then(|cycle| {
+                if !cycle.iter().any(is_pool) {
+                    return knot.accusation(member, &cycle, kept);
+                }
+                visits += knot.size();
+                knot.accuse(member, &knot.stuck(kept), finder)
+            });
             kept[member.node.index()] = accusation.is_none();
             if accusation.is_none() {
-                finder.put_back(member.node);
+                finder.put_back(member.node, is_in_a_cycle);
             }
             let steps = accusation.iter().flat_map(|it| &it.steps);
             visits += VISITS_PER_ACCUSED_EDGE * steps.map(|step| step.edges.len()).sum::<usize>();
@@ -141,7 +133,7 @@ impl Culling {
 }
 
 impl Knot {
-    pub fn new(graph: Graph, queues: Queues, look: Look) -> Self {
+    pub fn new(graph: Graph, queues: Queues) -> Self {
         let txns = graph.node_indices().filter(|&node| graph[node].role == Role::Txn);
         let member = |node: NodeIndex| {
             let claim = graph[node].claim(&queues);
@@ -149,11 +141,7 @@ impl Knot {
         };
         let mut members: Vec<_> = txns.map(member).collect();
         members.sort_unstable();
-        let mut left_ms: Vec<_> = members.iter().map(|member| graph[member.node].left_ms).collect();
-        left_ms.sort_unstable();
-        let places = std::iter::successors(Some(1), |place| Some(place * TIER_FACTOR));
-        let tiers_ms = places.take_while(|place| 2 * place < left_ms.len()).map(|it| left_ms[it]);
-        Self { tiers_ms: tiers_ms.collect(), effort: EFFORT, graph, queues, look, members }
+        Self { graph, queues, members, victims: FxHashSet::default() }
     }
 
     /// About what it takes to walk all of it. Only pools give it more than two edges for each node.
@@ -165,13 +153,87 @@ impl Knot {
         self.members.iter().any(|member| member.id == txn)
     }
 
-    /// All the victims at once, which only a small knot has time for.
-    pub fn victims(self, now: Time) -> Vec<Accusation> {
-        let (mut accusations, mut rest) = self.choose(now);
-        while let Some(culling) = rest.as_mut().filter(|culling| !culling.is_done()) {
-            accusations.extend(culling.advance());
+    pub fn youngest(&self) -> TxnId {
+        self.members.last().expect("every cycle passes through a transaction").id
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.graph.node_count()
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = NodeIndex> {
+        self.members.iter().map(|member| member.node)
+    }
+
+    pub fn queue(&self, node: NodeIndex) -> &Queue {
+        self.graph[node].queue(&self.queues)
+    }
+
+    pub fn claim(&self, node: NodeIndex) -> &Claim {
+        self.graph[node].claim(&self.queues)
+    }
+
+    pub fn edge(&self, [wait, obstacle]: [NodeIndex; 2]) -> Edge {
+        let (wait, obstacle) = (self.claim(wait), self.claim(obstacle));
+        Edge { wait: wait.id, waiter: wait.txn, obstacle: obstacle.id, blocker: obstacle.txn }
+    }
+
+    /// A cycle through a pool is no deadlock if another holder of that pool can go on.
+    pub fn is_deadlocked(&self) -> bool {
+        self.graph.node_weights().all(|node| node.role != Role::PoolWait)
+            || self.stuck(&vec![true; self.nodes()]).contains(&true)
+    }
+
+    /// Pairs of a wait and one of its obstacles, which together have every wait, and every obstacle that leads to a
+    /// member. Claims keep their modes and their order, so if these edges stand, all the others among them do too.
+    pub fn spanning_edges(&self) -> Vec<[NodeIndex; 2]> {
+        let (graph, mut edges) = (&self.graph, Vec::new());
+        let (mut is_reached, mut next) = (vec![false; self.nodes()], Vec::new());
+        let is_wait = |it: &NodeIndex| matches!(graph[*it].role, Role::Wait | Role::PoolWait);
+        let is_txn = |node: &NodeIndex| graph[*node].role == Role::Txn;
+        for wait in graph.node_indices().filter(is_wait) {
+            let before = edges.len();
+            next.extend(graph.neighbors(wait));
+            while let Some(obstacle) = next.pop() {
+                if !std::mem::replace(&mut is_reached[obstacle.index()], true) {
+                    let is_members = graph.neighbors(obstacle).any(|it| is_txn(&it));
+                    edges.extend(is_members.then_some([wait, obstacle]));
+                    next.extend(graph.neighbors(obstacle).filter(|it| !is_txn(it)));
+                }
+            }
+            if edges.len() == before {
+                edges.extend(graph.neighbors(wait).next().map(|obstacle| [wait, obstacle]));
+            }
         }
-        accusations
+        edges
+    }
+
+    /// What is left of it with only these members and claims. A claim that is gone still leads to those before it.
+    pub fn only(&self, vouched: &Nodes) -> Self {
+        let is_left = |node: NodeIndex| {
+            let is_txn = self.graph[node].role == Role::Txn;
+            vouched[node.index()] && !(is_txn && self.victims.contains(&self.claim(node).txn))
+        };
+        let stands = |edge, _: &()| {
+            let (from, to) = self.graph.edge_endpoints(edge)?;
+            let stands = match self.graph[to].role {
+                Role::Txn => is_left(from) && is_left(to),
+                Role::Wait | Role::PoolWait => is_left(to),
+                Role::Obstacle => true,
+            };
+            stands.then_some(())
+        };
+        Self {
+            graph: self.graph.filter_map(|_, &node| Some(node), stands),
+            queues: self.queues.clone(),
+            members: self.members.iter().copied().filter(|it| is_left(it.node)).collect(),
+            victims: FxHashSet::default(),
+        }
+    }
+
+    /// [`Self::only`] will leave this member out.
+    pub fn remove(&mut self, victim: TxnId) {
+        self.victims.insert(victim);
     }
 
     /// The victims, and for a large knot a way to find the rest of them.
@@ -184,55 +246,6 @@ impl Knot {
         (culling.advance(), Some(culling).filter(|culling| !culling.is_done()))
     }
 
-    /// A queue for each edge at a lock, and for each wait at a pool, as far as there is room for so many edges.
-    pub fn single_waits(&self, mut take_room: impl FnMut(QueueId, usize) -> bool) -> Vec<Queue> {
-        let Self { graph, queues, .. } = self;
-        let obstacles = |node| graph.neighbors(node).filter(|&it| graph[it].role == Role::Obstacle);
-        let single = |wait: NodeIndex, blockers: &[NodeIndex]| {
-            let Queue { id, server, key, pool, .. } = graph[wait].queue(queues);
-            let holds = blockers.iter().map(|&it| (it, Standing::Holding));
-            let claims =
-                Vec::from_iter(holds.chain([(wait, Standing::Queued)]).map(|(node, standing)| {
-                    let &Claim { id, txn, age, .. } = graph[node].claim(queues);
-                    Claim {
-                        id,
-                        txn,
-                        age,
-                        exclusive: true,
-                        standing: standing.into(),
-                        ..Claim::default()
-                    }
-                }));
-            // Only at a pool does a holder wait for itself.
-            let pool = *pool || claims[0].txn == claims[1].txn;
-            Queue {
-                id: *id,
-                server: server.clone(),
-                key: key.clone(),
-                pool,
-                claims,
-                ..Queue::default()
-            }
-        };
-        let mut waits = Vec::new();
-        for wait in graph.node_indices() {
-            let (role, id) = (graph[wait].role, graph[wait].queue(queues).id);
-            if matches!(role, Role::Txn | Role::Obstacle) {
-                continue;
-            }
-            let mut next = Vec::from_iter(obstacles(wait));
-            if role == Role::PoolWait && !next.is_empty() && take_room(id, next.len()) {
-                waits.push(single(wait, &next));
-            }
-            while let Some(obstacle) = next.pop().filter(|_| role == Role::Wait && take_room(id, 1))
-            {
-                waits.push(single(wait, &[obstacle]));
-                next.extend(obstacles(obstacle));
-            }
-        }
-        waits
-    }
-
     pub fn finder(&self) -> CycleFinder {
         CycleFinder::new(&self.graph)
     }
@@ -240,10 +253,10 @@ impl Knot {
     /// The victims, unless it needs more than one.
     pub fn choose_one(&self, now: Time, finder: &mut CycleFinder) -> Option<Vec<Accusation>> {
         let stuck = self.stuck(&vec![true; self.graph.node_count()]);
-        let mut accuse = |member, youngest| self.accuse(member, &stuck, youngest, finder);
+        let mut accuse = |member| self.accuse(member, &stuck, finder);
         let oldest = self.members.iter().find(|member| stuck[member.node.index()]);
         let example = oldest.and_then(|&oldest| {
-            accuse(oldest, true).or_else(|| accuse(self.member_of_a_cycle(oldest, &stuck)?, true))
+            accuse(oldest).or_else(|| accuse(self.member_of_a_cycle(oldest, &stuck)?))
         });
         let Some(example) = example else {
             return Some(Vec::new());
@@ -251,7 +264,7 @@ impl Knot {
         let suspects: FxHashSet<_> = example.steps.iter().map(|step| step.waiter).collect();
         let suspects = self.members.iter().rev().filter(|member| suspects.contains(&member.id));
         let victim = self.sole_victim(now, suspects)?;
-        Some(Vec::from_iter(accuse(victim, self.members.last() == Some(&victim))))
+        Some(Vec::from_iter(accuse(victim)))
     }
 
     /// Every stuck node leads to another, so a walk from one comes round. Pools can leave it outside that cycle.
@@ -308,50 +321,16 @@ impl Knot {
         &self,
         victim: Member,
         stuck: &Nodes,
-        youngest: bool,
         finder: &mut CycleFinder,
     ) -> Option<Accusation> {
         let is_stuck = |node: NodeIndex| stuck[node.index()];
         let cycle =
             is_stuck(victim.node).then(|| finder.find(&self.graph, victim.node, is_stuck))??;
-        self.accusation(victim, &self.most_lasting(cycle, stuck, finder), stuck, youngest)
-    }
-
-    /// A cycle through the same first node, whose other members are far from their deadlines.
-    ///
-    /// Where queues are as long as their waiters' patience, the head of each is about to give up. The
-    /// shortest cycle passes through those heads. A victim would be accused of one in every sweep, and each
-    /// time be let off, while its other cycles stood.
-    fn most_lasting(
-        &self,
-        mut cycle: Vec<NodeIndex>,
-        within: &Nodes,
-        finder: &mut CycleFinder,
-    ) -> Vec<NodeIndex> {
-        for &tier_ms in &self.tiers_ms {
-            let lasts = |node: NodeIndex| self.graph[node].left_ms >= tier_ms;
-            if !cycle[1..].iter().copied().all(lasts) {
-                let is_fit = |node: NodeIndex| {
-                    within[node.index()] && lasts(node) && self.graph[node].role != Role::PoolWait
-                };
-                let Some(better) = finder.find_near(&self.graph, cycle[0], is_fit, self.effort)
-                else {
-                    break;
-                };
-                cycle = better;
-            }
-        }
-        cycle
+        self.accusation(victim, &cycle, stuck)
     }
 
     /// A step for each member of the cycle, and then for everybody else that its pools depend on.
-    fn accusation(
-        &self,
-        victim: Member,
-        cycle: &[NodeIndex],
-        stuck: &Nodes,
-        youngest: bool,
-    ) -> Option<Accusation> {
+    fn accusation(&self, victim: Member, cycle: &[NodeIndex], stuck: &Nodes) -> Option<Accusation> {
         let turns: FxHashMap<_, _> = cycle.iter().zip(cycle.iter().cycle().skip(1)).collect();
         let onward = |node: NodeIndex| match turns.get(&node) {
             Some(&&next) => Some(next),
@@ -367,8 +346,7 @@ impl Knot {
             members.extend(blockers.into_iter().filter(|&blocker| known.insert(blocker)));
             steps.push(step);
         }
-        let look = self.look.into();
-        let precedence = Precedence { look, youngest, age: victim.age, victim: victim.id };
+        let precedence = Precedence { victim: victim.id, ..Precedence::default() };
         Some(Accusation { steps, cycle_length, precedence, ..Accusation::default() })
     }
 
@@ -388,7 +366,10 @@ impl Knot {
             while self.graph[node].role == Role::Obstacle {
                 (last, node) = (Some(self.graph[node].claim(&self.queues)), onward(node)?);
             }
-            let (obstacle, blocker) = (last?.id, last?.txn);
+            // No server has been asked about this very pair, so it must follow from the claims alone.
+            let is_obstacle = |it: &&Claim| it.txn != claim.txn && it.conflicts_with(claim);
+            let &Claim { id: obstacle, txn: blocker, .. } =
+                last.filter(|it| queue.pool || is_obstacle(it))?;
             edges.push(Edge { wait: claim.id, waiter: claim.txn, obstacle, blocker });
             blockers.push(node);
         }

@@ -1,28 +1,27 @@
 //! Finds cycles of waits across hosts, confirms them, and names their victims.
 //!
-//! 1. Servers report the waits that last, and `queues` keeps a copy. It shows only those of good `witnesses`.
+//! 1. Servers report the waits that last, and `queues` keeps a copy.
 //! 2. A quick `search` pulls a small part of the graph to one host. `searches` starts one for each of the
 //!    `suspects`, within a `budget`. While waits last, `sweeps` also has some host make a `sweep`, which
-//!    pulls all of it, and is the guarantee.
-//! 3. `graph` finds the knots in what was pulled, and `knot` chooses their victims.
-//! 4. Each victim's root `confirm`s the cycle with all its servers and roots. While a server is doubted, a `poll`
-//!    also asks the servers first, and then picks a cycle.
+//!    pulls all of it, and is the guarantee. `graph` finds the knots in what was pulled.
+//! 3. A `confirmation` asks the servers and roots of a knot what still stands. Their hosts pass that on as `checks`.
+//! 4. `knot` chooses victims from what is vouched for, and their roots abort those `victims`.
 //!
-//! The first three steps work on stale copies and may be wrong. Only the last must be right. Where
-//! a link is cut, their letters find other `routes`.
+//! The first two steps work on copies of any age. Where a link is cut, letters find other `routes`.
 
 #[macro_use]
 extern crate amalgam_planted;
 
 mod budget;
+mod checks;
 mod components;
-mod confirm;
+mod confirmation;
+mod confirmations;
 mod cycles;
 mod graph;
 mod knot;
 mod outline;
 mod patience;
-mod poll;
 mod post;
 mod queues;
 mod routes;
@@ -34,15 +33,16 @@ mod sweep;
 mod sweeps;
 #[cfg(test)]
 mod tests;
-mod trees;
 mod untangling;
-mod witnesses;
+mod victims;
+
+use std::sync::Arc;
 
 use amalgam_wire::{
     HostId, SessionId, Time, TxnId, Wait,
     deadlock::{
-        Claim, DetectorMessage, FromDetector, Letter, Report, Sighting, ToDetector, letter::Kind,
-        to_detector,
+        Accusation, AskWaits, Claim, DetectorMessage, FromDetector, Letter, Report, Route,
+        Sighting, ToDetector, letter::Kind, to_detector,
     },
     inspect::{self, Question},
 };
@@ -50,7 +50,15 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub use self::queues::Entries;
 use self::{
-    confirm::Confirmations, post::Post, queues::Queues, searches::Searches, sweeps::Sweeps,
+    checks::Checks,
+    confirmation::Source,
+    confirmations::Confirmations,
+    post::Post,
+    queues::Queues,
+    routes::{Routes, Ways, direct},
+    searches::Searches,
+    sweeps::Sweeps,
+    victims::{Verdict, Victims},
 };
 
 /// What the detector needs to know of this host's transactions.
@@ -115,6 +123,8 @@ pub struct Detector {
     searches: Searches,
     sweeps: Sweeps,
     confirmations: Confirmations,
+    checks: Checks,
+    victims: Victims,
     turned_away: Vec<TxnId>,
     post: Post,
 }
@@ -130,6 +140,8 @@ impl Detector {
             searches: Searches::new(random.random()),
             sweeps: Sweeps::new(random.random()),
             confirmations: Confirmations::new(random.random()),
+            checks: Checks::default(),
+            victims: Victims::default(),
             turned_away: Vec::new(),
             post: Post::new(host, hosts),
         }
@@ -169,9 +181,7 @@ impl Detector {
                 return self.handle_report(now, session, it, txns);
             }
             Some(to_detector::Kind::Checked(checked)) => {
-                let (reporter, Self { confirmations, queues, post, .. }) =
-                    (self.reporter(session), self);
-                confirmations.handle_checked(now, (session, reporter), checked, queues, post);
+                self.checks.handle_checked(session, checked, &mut self.post);
             }
             None => {}
         }
@@ -188,9 +198,9 @@ impl Detector {
         self.queues.entries_of(self.reporter(session))
     }
 
-    /// The session is this local user's. Servers of one user are doubted and rationed together.
+    /// The session is this local user's. Servers of one user are rationed together.
     pub fn note_user(&mut self, session: SessionId, user: u32) {
-        self.queues.witnesses.note_user(self.reporter(session), user);
+        self.queues.note_user(self.reporter(session), user);
     }
 
     /// Takes a message from another detector.
@@ -202,7 +212,6 @@ impl Detector {
         txns: &impl Transactions,
         out: &mut impl Sink,
     ) {
-        self.queues.witnesses.now = now;
         for letter in self.post.open(now, from, message) {
             self.handle_letter(now, from, letter, txns, out);
         }
@@ -216,24 +225,37 @@ impl Detector {
     /// Forgets the waits of a session that has closed.
     pub fn handle_disconnected(&mut self, session: SessionId) {
         self.queues.forget(self.reporter(session));
+        self.checks.forget(session);
     }
 
     /// Fires timers, and sends what has gathered. Called at the end of every turn.
     pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut impl Sink) {
         self.post.handle_time(now);
-        self.queues.witnesses.now = now;
         self.searches.handle_time(now, &self.queues, txns, &mut self.post, out);
-        self.sweeps.handle_time(now, &self.queues, &mut self.post, out);
-        self.confirmations.handle_time(now, &mut self.post, out);
-        while let Some(letter) = self.post.poll_local() {
-            self.handle_letter(now, self.host, letter, txns, out);
+        loop {
+            let Self { host, queues, searches, sweeps, confirmations, post, .. } = self;
+            while let Some(knot) = searches.poll_knot() {
+                if !confirmations.has_alike(&knot) {
+                    let source = source_of_search(direct(*host), Routes::default());
+                    confirmations.begin(now, knot, source, out);
+                }
+            }
+            sweeps.handle_time(now, queues, confirmations, post, out);
+            confirmations.handle_time(now, post, out);
+            if !post.has_local() {
+                break;
+            }
+            while let Some(letter) = self.post.poll_local() {
+                self.handle_letter(now, self.host, letter, txns, out);
+            }
         }
+        self.sweeps.note_backlog(now, &self.confirmations, &mut self.post);
         self.post.flush(now, out);
     }
 
     /// Takes a confirmed cycle. Its first waiter was born here, and must be aborted at once.
     pub fn poll_victim(&mut self) -> Option<Vec<Wait>> {
-        self.confirmations.poll_victim()
+        self.victims.poll()
     }
 
     /// Takes a waiter for which a sweep has no time. It must be aborted as overload.
@@ -310,50 +332,69 @@ impl Detector {
                 }
                 post.send(from, topic, sighting);
             }
-            Kind::Sighting(it) => searches.handle_sighting(now, topic, (from.host, it), post, out),
+            Kind::Sighting(it) => searches.handle_sighting(now, topic, (from.host, it), post),
             Kind::AskNeighbours(ask) => {
                 sweeps.make_way_in_a_lull(now, ask.rank, post);
-                post.send(from, topic, sweeps.neighbours(now, ask, queues, txns));
+                let mut answer = sweeps.neighbours(now, ask, queues, txns);
+                let shows = answer.has_waits && Some(answer.entries) <= ask.entries_max;
+                answer.is_showing = shows.then_some(true);
+                post.send(from.clone(), topic, answer);
+                if shows {
+                    let ask = AskWaits { rank: ask.rank, tries: ask.tries, entries_max: None };
+                    self.show(now, (from, topic, ask), txns);
+                }
             }
             Kind::Neighbours(it) => sweeps.handle_neighbours(now, topic, from, it, post),
-            Kind::AskWaits(ask) => {
-                // No confirmation would accept such a wait, so it could only draw accusations from true cycles.
-                let session = |reporter: u64| SessionId(reporter.wrapping_sub(self.run));
-                queues.retain_waits(|txn, reporter| txns.has_joined(txn, session(reporter)));
-                if let Some(entries_max) = ask.entries_max {
-                    self.turned_away
-                        .extend(queues.shrink_to(entries_max as usize, |txn| txns.user(txn)));
-                }
-                for part in sweeps.show(now, ask, queues, txns, post) {
-                    post.send(from.clone(), topic, part);
-                }
-                for reporter in self.queues.witnesses.unchecked(now) {
-                    let session = self.session(reporter);
-                    self.confirmations.check_on(now, (session, reporter), &mut self.queues, out);
-                }
-            }
+            Kind::AskWaits(ask) => self.show(now, (from, topic, ask), txns),
             Kind::Waits(waits) => sweeps.handle_waits(now, topic, from.host, waits),
             Kind::Choosing(it) => sweeps.handle_choosing(now, it, post),
             Kind::TurnAway(it) => {
                 self.turned_away.extend(it.txns.into_iter().filter(|&txn| txns.is_active(txn)));
             }
-            Kind::Accusation(accusation) => {
-                confirmations.begin(now, from, accusation, txns, post, out)
-            }
-            Kind::AskActive(ask) => post.send(from, topic, confirmations.testify(ask, txns)),
+            Kind::Accusation(it) => self.handle_accusation(now, from, it, txns, out),
+            Kind::AskActive(ask) => post.send(from, topic, self.victims.testify(now, ask, txns)),
             Kind::AskStands(ask) => {
-                let session = queues.contains(ask.queue).then_some(ask.queue.reporter);
-                let session = session.map(|reporter| self.session(reporter));
-                let may_know = |&session: &SessionId| {
-                    ask.edges.iter().all(|edge| txns.has_joined(edge.waiter, session))
-                };
-                let session = session.filter(may_know);
-                let Self { confirmations, queues, post, .. } = self;
-                confirmations.pass_on((now, from, topic), ask, session, queues, post, out);
+                let session = self.session(ask.queue.reporter);
+                let server = (session, |txn| txns.has_joined(txn, session));
+                self.checks.pass_on((from, topic, ask), server, &self.queues, &mut self.post, out);
             }
-            Kind::Testimony(testimony) => {
-                sweeps.handle_testimony(topic, testimony);
-                confirmations.handle_testimony(now, topic, testimony, txns, post, out);
+            Kind::Testimony(it) => confirmations.handle_testimony(now, topic, it),
+        }
+    }
+
+    fn show(
+        &mut self,
+        now: Time,
+        (to, topic, ask): (Route, u64, AskWaits),
+        txns: &impl Transactions,
+    ) {
+        let Self { run, queues, sweeps, post, turned_away, .. } = self;
+        // No confirmation would accept such a wait, so it could only take up room.
+        queues.retain_waits(|txn, it| txns.has_joined(txn, SessionId(it.wrapping_sub(*run))));
+        if let Some(entries_max) = ask.entries_max {
+            turned_away.extend(queues.shrink_to(entries_max as usize, |txn| txns.user(txn)));
+        }
+        for part in sweeps.show(now, ask, queues, txns, post) {
+            post.send(to.clone(), topic, part);
+        }
+    }
+
+    fn handle_accusation(
+        &mut self,
+        now: Time,
+        accuser: Route,
+        accusation: Accusation,
+        txns: &impl Transactions,
+        out: &mut impl Sink,
+    ) {
+        match self.victims.judge(now, &accusation, txns) {
+            Verdict::Dismissed => {}
+            Verdict::Condemned => out.count("deadlocks"),
+            Verdict::Unconfirmed(knot) if self.confirmations.has_alike(&knot) => {}
+            Verdict::Unconfirmed(knot) => {
+                let mut onward = Routes::default();
+                accusation.detours.into_iter().for_each(|route| onward.note(route));
+                self.confirmations.begin(now, knot, source_of_search(accuser, onward), out);
             }
         }
     }
@@ -362,7 +403,12 @@ impl Detector {
     pub fn inspect(&self, now: Time, question: &Question, report: &mut inspect::Report) {
         self.queues.inspect(now, question, report);
         if question.deadlocks {
-            report.deadlocks = self.confirmations.recent(now);
+            report.deadlocks = self.victims.recent(now);
         }
     }
+}
+
+/// That of a knot which no sweep of this host has found.
+fn source_of_search(finder: Route, onward: Routes) -> Source {
+    Source { ways: Arc::new(Ways { finder, onward }), counter: "accusations", give_up_at: None }
 }

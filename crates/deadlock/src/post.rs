@@ -7,8 +7,8 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, Time,
-    deadlock::{Accusation, DetectorMessage, Letter, Route, letter::Kind},
+    HostId, Time, TxnId,
+    deadlock::{DetectorMessage, Letter, Route, TurnAway, letter::Kind},
     frame::FRAME_BYTES_MAX,
 };
 use prost::Message as _;
@@ -19,6 +19,8 @@ use super::{Sink, budget::Budget, patience::RoundTrip, routes::Routes};
 /// A message is closed once it is this large, so that a long answer does not hold up a link.
 const BATCH_BYTES: usize = 64 << 10;
 const LETTER_BYTES_MAX: usize = FRAME_BYTES_MAX - 4 * BATCH_BYTES;
+/// A letter has about this many claims or transactions, unless one queue is longer.
+pub(super) const PART_ENTRIES: usize = 1024;
 
 pub(super) struct Post {
     pub budget: Budget,
@@ -72,18 +74,18 @@ impl Post {
         self.route(next, letter);
     }
 
-    /// Sends each accusation to its victim's root.
-    pub fn accuse(
-        &mut self,
-        accusations: Vec<Accusation>,
-        routes: &Routes,
-        counter: &'static str,
-        out: &mut impl Sink,
-    ) {
-        for mut accusation in accusations {
-            out.count(counter);
-            accusation.detours = routes.detours_for(&accusation.steps);
-            self.send(routes.to(accusation.precedence.victim.birth), 0, accusation);
+    /// A copy by each of these routes.
+    pub fn send_by(&mut self, routes: Vec<Route>, topic: u64, kind: Kind) {
+        let copies = std::iter::repeat_n(kind, routes.len());
+        routes.into_iter().zip(copies).for_each(|(to, kind)| self.send(to, topic, kind));
+    }
+
+    /// Has their roots abort these as overload.
+    pub fn turn_away(&mut self, mut txns: Vec<TxnId>, routes: &Routes) {
+        txns.sort_unstable_by_key(|txn| txn.birth);
+        for txns in txns.chunk_by(|a, b| a.birth == b.birth).flat_map(|it| it.chunks(PART_ENTRIES))
+        {
+            self.send(routes.to(txns[0].birth), 0, TurnAway { txns: txns.to_vec() });
         }
     }
 
@@ -98,6 +100,10 @@ impl Post {
     pub fn handle_time(&mut self, now: Time) {
         (self.budget.now, self.budget.is_tight) = (now, !self.lull.is_zero());
         self.round_trip.handle_time(now);
+    }
+
+    pub fn has_local(&self) -> bool {
+        !self.local.is_empty()
     }
 
     pub fn poll_local(&mut self) -> Option<Letter> {

@@ -4,8 +4,7 @@
 //! *informant*: the host whose letter said whom to ask. An answer comes back the way that its question went.
 //!
 //! The informant can always pass it on, if the cycle's own calls get through. A caller has a link to
-//! the callee that it named. An accuser has just heard from all the hosts of its cycle, and says by which routes.
-//! Those need not last, so a confirmation also tries its members' [trees](super::trees).
+//! the callee that it named. A confirmation takes the routes by which its sweep has just heard from the hosts.
 //!
 //! No route can make a false victim, since only a wait's own server and a transaction's own root say yes.
 
@@ -45,6 +44,24 @@ impl Routes {
         let hosts = steps.iter().flat_map(|step| [step.waiter.birth, step.queue.host]);
         let hosts: BTreeSet<_> = hosts.filter(|host| self.detours.contains_key(host)).collect();
         hosts.into_iter().map(|host| self.to(host)).collect()
+    }
+}
+
+/// How a confirmation reaches the hosts of a knot.
+pub(super) struct Ways {
+    /// To the host that has found it, which is nearly always this one.
+    pub finder: Route,
+    /// From there.
+    pub onward: Routes,
+}
+
+impl Ways {
+    pub fn to(&self, here: HostId, host: HostId, is_repeat: bool) -> Vec<Route> {
+        match (is_repeat, self.finder.host == here) {
+            (true, _) => for_repeat(here, self.finder.clone(), self.onward.to(host)).collect(),
+            (false, true) => vec![self.onward.to(host)],
+            (false, false) => vec![direct(host)],
+        }
     }
 }
 

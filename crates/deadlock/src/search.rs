@@ -86,7 +86,7 @@ impl Search {
     pub fn knot(&self) -> Option<Knot> {
         // From a wait, the origin is sought only when somebody turns out to wait for it.
         self.active.contains(&self.origin).then_some(())?;
-        graph::knot_of(self.origin, self.queues.values(), &self.active)
+        graph::knot_of(self.origin, self.queues.values().cloned().collect(), self.active.clone())
     }
 
     fn add_excerpt(&mut self, waiter: TxnId, excerpt: Queue, depth: u32, post: &mut Post) {

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::{
     Sink, Transactions,
     budget::Purpose,
+    knot::Knot,
     post::Post,
     queues::{ClaimId, Queues},
     search::Search,
@@ -29,6 +30,8 @@ pub(super) struct Searches {
     timers: BTreeSet<(Time, u64)>,
     suspects: Suspects,
     resume_at: Time,
+    /// Those that are yet to be confirmed.
+    knots: Vec<Knot>,
 }
 
 struct Running {
@@ -40,8 +43,8 @@ struct Running {
 
 impl Searches {
     pub fn new(seed: u64) -> Self {
-        let (running, timers, suspects, resume_at) = Default::default();
-        Self { random: SmallRng::seed_from_u64(seed), running, timers, suspects, resume_at }
+        let (running, timers, suspects, resume_at, knots) = Default::default();
+        Self { random: SmallRng::seed_from_u64(seed), running, timers, suspects, resume_at, knots }
     }
 
     pub fn handle_claim(&mut self, now: Time, claim: ClaimId) {
@@ -63,7 +66,7 @@ impl Searches {
             // A server may have named a host that does not exist, and those must not pile up.
             let silent = running.search.awaited().filter(|&host| host < post.hosts);
             silent.for_each(|host| post.budget.spare(host));
-            self.conclude(now, running, post, out);
+            self.conclude(now, running, post);
         }
         let mut looks = LOOKS_PER_TURN;
         while self.resume_at <= now
@@ -76,7 +79,7 @@ impl Searches {
                 looks = looks.saturating_sub(LOOKS_PER_SEARCH);
                 let id = self.new_topic();
                 let search = Search::begin(id, start, post);
-                self.settle(now, id, Running { search, start: suspect, ends_at: now }, post, out);
+                self.settle(now, id, Running { search, start: suspect, ends_at: now }, post);
             } else {
                 out.count("searches_put_off");
                 self.suspects.repeat(now, suspect, post.round_trip);
@@ -93,12 +96,15 @@ impl Searches {
         id: u64,
         (from, sighting): (HostId, Sighting),
         post: &mut Post,
-        out: &mut impl Sink,
     ) {
         let Some(mut running) = self.running.remove(&id) else { return };
         self.timers.remove(&(running.ends_at, id));
         running.search.handle_sighting(from, sighting, post);
-        self.settle(now, id, running, post, out);
+        self.settle(now, id, running, post);
+    }
+
+    pub fn poll_knot(&mut self) -> Option<Knot> {
+        self.knots.pop()
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -110,29 +116,20 @@ impl Searches {
         self.random.random()
     }
 
-    fn settle(
-        &mut self,
-        now: Time,
-        id: u64,
-        running: Running,
-        post: &mut Post,
-        out: &mut impl Sink,
-    ) {
+    fn settle(&mut self, now: Time, id: u64, running: Running, post: &Post) {
         if running.search.is_complete() {
-            return self.conclude(now, running, post, out);
+            return self.conclude(now, running, post);
         }
         let ends_at = now + post.round_trip.first_silence();
         self.timers.insert((ends_at, id));
         self.running.insert(id, Running { ends_at, ..running });
     }
 
-    fn conclude(&mut self, now: Time, running: Running, post: &mut Post, out: &mut impl Sink) {
+    fn conclude(&mut self, now: Time, running: Running, post: &Post) {
         // An accusation may be lost or overtaken, and the wait that closes a cycle may come later.
         if running.search.is_worth_repeating() {
             self.suspects.repeat(now, running.start, post.round_trip);
         }
-        if let Some(knot) = running.search.knot() {
-            post.accuse(knot.victims(now), &Default::default(), "accusations", out);
-        }
+        self.knots.extend(running.search.knot());
     }
 }

@@ -13,6 +13,9 @@ pub(super) struct Sieve {
     nodes: Vec<Progress>,
     path: Vec<Stop>,
     picked: Vec<usize>,
+    /// For each stop, how many it had finished with before. One that it never reaches has the most.
+    levels: Vec<u32>,
+    finished: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -36,7 +39,13 @@ impl Sieve {
         let mut nodes =
             vec![Progress { state: State::Unfinished, hops: 0, member: None }; outline.nodes.len()];
         (0..).zip(&members).for_each(|(place, &node)| nodes[node].member = Some(place));
-        Self { members, started: 0, nodes, path: Vec::new(), picked: Vec::new() }
+        let (levels, (path, picked)) = (vec![u32::MAX; nodes.len()], Default::default());
+        Self { members, started: 0, nodes, path, picked, levels, finished: 0 }
+    }
+
+    /// Without those that it has picked, no hop leads to a higher one of these.
+    pub fn into_levels(self) -> Vec<u32> {
+        self.levels
     }
 
     /// Takes about so many steps. At its end it returns the places of those that it has picked, in order.
@@ -57,6 +66,7 @@ impl Sieve {
             };
             let Some(next) = outline.successor(node, self.nodes[node].hops as usize) else {
                 self.nodes[node].state = State::Finished;
+                (self.levels[node], self.finished) = (self.finished, self.finished + 1);
                 self.path.pop();
                 continue;
             };

@@ -5,8 +5,8 @@
 //! A cycle leads from a lock up its holder's tree and down to where that one waits, so its hosts are all
 //! joined in this way, and by links that its own calls have used.
 //!
-//! A host is asked for its waits only once it has answered. So the large answer takes a route that works
-//! both ways, and a host that this one cannot hear is not led to rely on it.
+//! A host with few waits sends them along. One with more is asked for them only once it has answered, so the large
+//! answer takes a route that works both ways.
 //!
 //! A sweep has time for only so many waits. Once the hosts that it has asked have that many, the others are *put off*
 //! until all have been counted. Those then share as much room again, and each turns away what exceeds its *ration*.
@@ -19,24 +19,24 @@ use std::{
 
 use amalgam_wire::{
     HostId, Time, TxnId,
-    deadlock::{AskNeighbours, AskWaits, Look, Neighbours, Queue, QueueId, Rank, Route, Waits},
+    deadlock::{AskNeighbours, AskWaits, Neighbours, Queue, QueueId, Rank, Route, Waits},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    poll::Poll,
     post::Post,
     routes::{Routes, direct, for_repeat},
-    trees::Trees,
     untangling::{STALE_AFTER, Untangling},
 };
 
 /// A question is repeated after so long, at least. Where messages have run out, each way takes 20 ms.
 const SILENCE_MIN: Duration = Duration::from_millis(50);
+/// After so many tries, that doubles.
+const PROMPT_TRIES: u32 = 5;
 /// When nothing has come for so long, at least, it makes do with what it has.
 const QUIET_MIN: Duration = Duration::from_millis(100);
 /// After so long it ends. A host that is slower than this is in no sweep but its own.
-const HOPE_MIN: Duration = Duration::from_millis(750);
+const HOPE_MIN: Duration = Duration::from_millis(1200);
 /// How many informants pass on one repeat of a question.
 const DETOURS_MAX: usize = 4;
 /// A lull is there to bound the letters, and a few silent hosts cost few. So a repeat waits for all of it only
@@ -49,15 +49,12 @@ const DEPTH_MAX: u32 = 8;
 const ENTRIES_MAX: usize = 1 << 22;
 /// Twice so many queues and claims take a sweep about a second.
 const ROOM: u32 = 1 << 18;
-/// An honest server is doubted now and then, so it takes this many for their user to be.
-const DOUBTED_SERVERS_MIN: usize = 2;
 
 pub(super) struct Sweep {
     id: u64,
     rank: Rank,
     visits: FxHashMap<HostId, Visit>,
     routes: Routes,
-    trees: Trees,
     has_asked_all: bool,
     /// Servers choose these ids, and could make them collide in a hash table.
     queues: BTreeMap<QueueId, Arc<Queue>>,
@@ -66,8 +63,7 @@ pub(super) struct Sweep {
     room_left: u32,
     /// For those that are.
     rations_left: u32,
-    /// With the milliseconds that each has left.
-    active: FxHashMap<TxnId, u32>,
+    active: FxHashSet<TxnId>,
     heard_at: Time,
     tick_at: Time,
     last_turn: Time,
@@ -75,8 +71,6 @@ pub(super) struct Sweep {
     was_paused: bool,
     /// Waits have come since the graph was last taken.
     has_news: bool,
-    /// The hosts that had shown their waits when it was first taken, until they are asked again.
-    stale: Option<FxHashSet<HostId>>,
 }
 
 #[derive(Default)]
@@ -94,7 +88,6 @@ struct Visit {
     /// The queues and claims that it has taken room for.
     entries: u32,
     ration: Option<u32>,
-    doubted_users: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -120,6 +113,11 @@ impl Visit {
         AskWaits { rank, tries: self.tries, entries_max: self.ration }
     }
 
+    /// Losses and cuts take only a few tries. A host that stays silent is dead or far behind, and so may the network be.
+    fn backoff(&self) -> u32 {
+        1 << self.tries.saturating_sub(PROMPT_TRIES).min(3)
+    }
+
     fn is_put_off(&self) -> bool {
         matches!(self.progress, Progress::PutOff(_))
     }
@@ -138,7 +136,6 @@ impl Sweep {
             rank,
             visits,
             routes,
-            trees: Trees::default(),
             has_asked_all,
             queues,
             entries,
@@ -150,7 +147,6 @@ impl Sweep {
             last_turn: now,
             was_paused: false,
             has_news,
-            stale: None,
         };
         sweep.name(now, post.host(), post.host(), 0, post);
         sweep
@@ -166,10 +162,6 @@ impl Sweep {
 
     pub fn routes(&self) -> &Routes {
         &self.routes
-    }
-
-    pub fn trees(&self) -> &Trees {
-        &self.trees
     }
 
     pub fn wake_at(&self) -> Time {
@@ -189,6 +181,9 @@ impl Sweep {
         let room = self.room_left + visit.entries;
         if !it.has_waits {
             visit.progress = Progress::Done;
+        } else if it.is_showing() {
+            (visit.progress, visit.asked_at) = (Progress::Showing(it.tries), now);
+            self.rations_left = self.rations_left.saturating_sub(it.entries);
         } else if it.entries > room && (visit.ration.is_none() || self.was_paused) {
             visit.progress = Progress::PutOff(it.entries);
         } else {
@@ -216,9 +211,6 @@ impl Sweep {
     pub fn handle_waits(&mut self, now: Time, from: HostId, waits: Waits) {
         let Some(visit) = self.visits.get_mut(&from) else { return };
         visit.asked_at = now;
-        if waits.part == 0 {
-            visit.doubted_users = waits.doubted_users;
-        }
         if visit.progress == Progress::Showing(waits.tries)
             && visit.parts.insert(waits.part)
             && visit.parts.len() >= waits.parts as usize
@@ -228,15 +220,13 @@ impl Sweep {
         self.entries += waits.queues.iter().map(|queue| 1 + queue.claims.len()).sum::<usize>();
         let queues = waits.queues.into_iter().filter(|_| self.entries <= ENTRIES_MAX);
         self.queues.extend(queues.map(|queue| (queue.id, Arc::new(queue))));
-        self.active.extend(waits.active.into_iter().map(|it| (it.txn, it.left_ms)));
-        self.trees.note(from, waits.nested);
+        self.active.extend(waits.active.into_iter().map(|it| it.txn));
         (self.heard_at, self.has_news) = (now, true);
     }
 
     /// Repeats the questions that have been out for long.
     pub fn handle_time(&mut self, now: Time, post: &mut Post) {
         self.note_turn(now);
-        self.refresh(now, post);
         self.ration(now, post);
         if now < self.tick_at {
             return;
@@ -248,7 +238,9 @@ impl Sweep {
         let lull = post.lull * awaited.min(CROWD) / CROWD;
         let silence = (2 * post.round_trip.usual()).max(SILENCE_MIN).max(lull);
         let detours_max = if post.lull.is_zero() || awaited <= FEW { DETOURS_MAX } else { 1 };
-        let is_overdue = |it: &Visit| is_asked(it) && now.since(it.asked_at) >= silence;
+        let is_overdue = |it: &Visit| {
+            is_asked(it) && now.since(it.asked_at) >= silence.max(SILENCE_MIN * it.backoff())
+        };
         let overdue = self.visits.iter().filter(|(_, visit)| is_overdue(visit));
         for (host, tries) in overdue.map(|(&host, it)| (host, it.tries)).collect::<Vec<_>>() {
             self.ask(now, host, detours_max.min(tries as usize), post);
@@ -280,57 +272,15 @@ impl Sweep {
 
     /// What it has gathered, if that has changed.
     pub fn take_graph(&mut self) -> Option<Untangling> {
-        if self.stale.is_none() {
-            self.stale = Some(self.shown().collect());
-        }
         std::mem::take(&mut self.has_news).then(|| {
-            // A user's other servers may be honest, and one number need not be the same person on two hosts.
-            // So doubt of a user only costs a place in the first looks.
-            Untangling::new(self.queues.values().cloned().collect(), self.active.clone())
-                .gathered_at(self.last_turn, self.was_paused)
-                .first_without(Look::BlamelessHere, self.doubts(|host, user| (host, user)))
-                .first_without(Look::Blameless, self.doubts(|_, user| (0, user)))
-        })
-    }
-
-    /// A poll of what it has gathered, if any server is doubted.
-    pub fn poll(&self, now: Time) -> Option<Poll> {
-        let has_doubts = self.visits.values().any(|it| !it.doubted_users.is_empty());
-        has_doubts.then(|| {
-            Poll::new(self.id ^ now.0, self.queues.values().cloned().collect(), self.active.clone())
+            let queues = self.queues.values().cloned().collect();
+            Untangling::new(queues, self.active.clone(), self.last_turn, self.was_paused)
         })
     }
 
     /// It ticks many times a second, so a long gap was a pause.
     fn note_turn(&mut self, now: Time) {
         self.was_paused |= now.since(std::mem::replace(&mut self.last_turn, now)) >= STALE_AFTER;
-    }
-
-    /// Tells the queues of those persons who have several servers that are doubted.
-    fn doubts(&self, person: fn(HostId, u32) -> (HostId, u32)) -> impl Fn(&Queue) -> bool + use<> {
-        let mut servers = BTreeMap::<_, usize>::new();
-        for (&host, visit) in &self.visits {
-            visit
-                .doubted_users
-                .iter()
-                .for_each(|&it| *servers.entry(person(host, it)).or_default() += 1);
-        }
-        move |queue| servers.get(&person(queue.id.host, queue.user())) >= Some(&DOUBTED_SERVERS_MIN)
-    }
-
-    /// Once the last straggler has answered, it asks again those whose waits it has already gone through.
-    /// Those are stale by now, and a cycle with a member that has since been aborted convicts nobody.
-    fn refresh(&mut self, now: Time, post: &mut Post) {
-        if self.stale.as_ref().is_none_or(FxHashSet::is_empty) || !self.is_complete() {
-            return;
-        }
-        let stale = self.stale.replace(FxHashSet::default()).unwrap_or_default();
-        self.queues.retain(|id, _| !stale.contains(&id.host));
-        self.active.retain(|txn, _| !stale.contains(&txn.birth));
-        for (&host, visit) in self.visits.iter_mut().filter(|(host, _)| stale.contains(host)) {
-            visit.tries += 1;
-            post.send(self.routes.to(host), self.id, visit.ask_waits(now, self.rank));
-        }
     }
 
     /// Asks those that were put off, once nobody else is expected. Only the hosts with the most waits lose any.
@@ -398,7 +348,11 @@ impl Sweep {
         for relay in known.into_iter().chain(any).filter(|&it| it != host) {
             let ways = for_repeat(post.host(), self.routes.to(relay), direct(host));
             if let Some(detour) = ways.last().filter(|_| relay != post.host()) {
-                post.send(detour, self.id, AskNeighbours { rank: self.rank, tries });
+                post.send(
+                    detour,
+                    self.id,
+                    AskNeighbours { rank: self.rank, tries, entries_max: None },
+                );
             }
         }
     }
@@ -418,8 +372,9 @@ impl Sweep {
         if is_too_dear && routes.len() > 1 {
             routes.remove(0);
         }
-        for route in routes {
-            post.send(route, self.id, AskNeighbours { rank: self.rank, tries: visit.tries });
-        }
+        // A slow host would otherwise send its waits once for every repeat.
+        let entries_max = (visit.tries == 1).then_some(ROOM / post.hosts);
+        let ask = AskNeighbours { rank: self.rank, tries: visit.tries, entries_max };
+        post.send_by(routes, self.id, ask.into());
     }
 }

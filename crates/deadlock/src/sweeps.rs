@@ -8,32 +8,32 @@
 //! Sweeps that begin together are of the same *round*, and a host shows nothing to one that is outranked
 //! by another which it has just answered. So the first of a round sees every cycle that it touches.
 //!
-//! Two sweeps of one large knot choose different victims, and each victim refutes accusations of the other
-//! sweep. So one that needs long to choose says so, and the others wait for it, though not for long, and not if it is far slower.
+//! Two sweeps of one large knot would each abort their own victims, where either's are enough.
+//! So one that needs long to choose says so, and the others wait for it, though not for long, and not if it is far slower.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use amalgam_wire::{
     HostId, Time, TxnId,
-    deadlock::{
-        Active, AskNeighbours, AskWaits, Choosing, Neighbours, Nested, Rank, Route, Testimony,
-        TurnAway, Waits,
-    },
+    deadlock::{Active, AskNeighbours, AskWaits, Choosing, Neighbours, Rank, Route, Waits},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
-    Sink, Transactions, poll::Poll, post::Post, queues::Queues, routes::Routes, sweep::Sweep,
-    trees::Trees, untangling::Untangling,
+    Sink, Transactions,
+    confirmation::Source,
+    confirmations::{Confirmations, TURN_PAUSE},
+    post::{PART_ENTRIES, Post},
+    queues::Queues,
+    routes::{Ways, direct},
+    sweep::Sweep,
+    untangling::Untangling,
 };
 
 /// Sweeps concern only queues and transactions this old, so an ordinary load has none.
 const SWEEP_AGE: Duration = Duration::from_millis(100);
 const PAUSE: Duration = Duration::from_millis(250);
 const DELAY_MAX: Duration = Duration::from_millis(300);
-
-/// A large graph takes turns with the host's other work.
-const UNTANGLING_PAUSE: Duration = Duration::from_micros(100);
 
 /// While a sweep chooses victims it says so this often, which is well within a pause.
 const CHOOSING_INTERVAL: Duration = Duration::from_millis(100);
@@ -43,12 +43,6 @@ const CHOOSING_TIME_MAX: Duration = Duration::from_secs(1);
 /// about 3 ms. A host that is strained itself has more patience.
 const TURN_MS_MAX: u32 = 20;
 const STRAINED_TURN_MS_MAX: u32 = 100;
-
-/// A poll lasts as long as a server is silent, and sweeps go on meanwhile.
-const POLLS_MAX: usize = 8;
-
-/// A letter has about this many claims or transactions, unless one queue is longer.
-const PART_ENTRIES: usize = 1024;
 
 /// A host that is slow to name its neighbours is asked again and again. So an answer that took a look at so many
 /// transactions is kept for so long. A cycle that it misses has only just closed.
@@ -62,62 +56,46 @@ pub(super) struct Sweeps {
     /// The best of the latest round that it has shown its waits to, and when.
     shown: Option<(Rank, Time)>,
     gathering: Option<Sweep>,
-    untangling: Option<Gathered>,
+    untangling: Option<(Untangling, Arc<Ways>)>,
     untangle_at: Time,
-    /// Each with the ways to its hosts.
-    polls: Vec<(Poll, Routes, Trees)>,
+    choosing: Option<Chooser>,
     dear_answer: Option<(Time, Neighbours)>,
 }
 
-/// A sweep that is choosing its victims.
-struct Gathered {
-    untangling: Untangling,
+/// The latest sweep that has gathered waits, for as long as it may keep others from beginning.
+struct Chooser {
     rank: Rank,
-    routes: Routes,
-    trees: Trees,
-    /// The hosts whose waits it has.
-    hosts: Vec<HostId>,
+    /// To the hosts whose waits it has.
+    routes: Vec<Route>,
     since: Time,
-    told_at: Time,
+    /// The turns that have left it with work to do, what they have taken, and when the last one was if it did so.
     turns: u32,
-    /// It follows, if there is a knot.
-    poll: Option<Poll>,
-    has_accused: bool,
+    spent: Duration,
+    busy_since: Option<Time>,
+    /// What it had spent when it last said so.
+    told: Duration,
 }
 
-impl Gathered {
-    fn advance(&mut self, now: Time, post: &mut Post, out: &mut impl Sink) {
-        let mut accusations = self.untangling.advance(now);
-        self.has_accused |= !accusations.is_empty();
-        accusations.iter_mut().for_each(|it| it.links = self.trees.links(&it.steps));
-        post.accuse(accusations, &self.routes, "sweep_accusations", out);
-        turn_away(self.untangling.take_turned_away(), &self.routes, post);
-        if now.since(self.told_at) >= CHOOSING_INTERVAL && now.since(self.since) < CHOOSING_TIME_MAX
-        {
-            self.told_at = now;
-            let turn_ms = now.millis_since(self.since) as u32 / self.turns.max(1);
-            for &host in &self.hosts {
-                post.send(self.routes.to(host), 0, Choosing { rank: self.rank, turn_ms });
-            }
+impl Chooser {
+    /// The time in which it only waits for answers does not count, since other sweeps may do better meanwhile.
+    fn note_turn(&mut self, now: Time, is_busy: bool, post: &mut Post) {
+        let since = std::mem::replace(&mut self.busy_since, is_busy.then_some(now));
+        let Some(since) = since.filter(|&it| it < now) else { return };
+        (self.turns, self.spent) = (self.turns + 1, self.spent + now.since(since));
+        if self.spent >= self.told + CHOOSING_INTERVAL {
+            self.told = self.spent;
+            let turn_ms = (self.spent / self.turns).as_millis() as u32;
+            post.send_by(self.routes.clone(), 0, Choosing { rank: self.rank, turn_ms }.into());
         }
-        self.turns += 1;
     }
 }
 
 impl Sweeps {
     pub fn new(seed: u64) -> Self {
-        let (next, shown, gathering, untangling, untangle_at, dear_answer) = Default::default();
+        let (next, shown, gathering, untangling, untangle_at, choosing, dear_answer) =
+            Default::default();
         let random = SmallRng::seed_from_u64(seed);
-        Self {
-            random,
-            next,
-            shown,
-            gathering,
-            untangling,
-            untangle_at,
-            polls: Vec::new(),
-            dear_answer,
-        }
+        Self { random, next, shown, gathering, untangling, untangle_at, choosing, dear_answer }
     }
 
     pub fn handle_claim(&mut self, now: Time, post: &Post) {
@@ -142,14 +120,21 @@ impl Sweeps {
         post: &Post,
     ) {
         if turn_ms < if post.is_strained { STRAINED_TURN_MS_MAX } else { TURN_MS_MAX } {
-            self.untangling.take_if(|own| rank < own.rank);
+            if rank.confirms() && self.choosing.take_if(|own| rank < own.rank).is_some() {
+                self.untangling = None;
+            }
             self.make_way(now, rank, post);
         }
     }
 
     fn make_way(&mut self, now: Time, rank: Rank, post: &Post) {
-        self.gathering.take_if(|own| rank < own.rank());
-        if self.next.is_some() {
+        self.gathering.take_if(|own| rank.confirms() && rank < own.rank());
+        self.put_off(now, rank, post);
+    }
+
+    /// A sweep of 0.3.0 is no substitute for its own: a server here that answers nothing could shield a cycle from it.
+    fn put_off(&mut self, now: Time, rank: Rank, post: &Post) {
+        if self.next.is_some() && rank.confirms() {
             self.plan(now + pause(post), post);
         }
     }
@@ -157,7 +142,7 @@ impl Sweeps {
     pub fn neighbours(
         &mut self,
         now: Time,
-        AskNeighbours { rank, tries }: AskNeighbours,
+        AskNeighbours { rank, tries, .. }: AskNeighbours,
         queues: &Queues,
         txns: &impl Transactions,
     ) -> Neighbours {
@@ -168,19 +153,19 @@ impl Sweeps {
         if let Some((_, answer)) = &self.dear_answer {
             return Neighbours { tries, ..answer.clone() };
         }
-        let mut has_waits = !queues.is_empty() || queues.witnesses.doubted_users().next().is_some();
+        let mut has_waits = !queues.is_empty();
         let (mut hosts, mut looks) = (BTreeSet::new(), 0);
         for txn in lasting(now, txns) {
             looks += 1;
             hosts.extend(txns.callees(txn).into_iter().chain(txns.superior(txn)));
-            has_waits = has_waits || txns.is_active(txn) || nested(txn, txns).is_some();
+            has_waits = has_waits || txns.is_active(txn);
         }
         // A server that reports its own waits may name a holder that has no branch here.
         let births = queues.holders().filter(|&txn| txns.age(txn).is_none()).map(|txn| txn.birth);
         let strangers = births.filter(|&host| hosts.insert(host)).collect();
         let entries = queues.entries() as u32;
         let hosts = hosts.into_iter().collect();
-        let answer = Neighbours { tries, hosts, has_waits, entries, strangers };
+        let answer = Neighbours { tries, hosts, has_waits, entries, strangers, is_showing: None };
         self.dear_answer = (looks >= DEAR_LOOKS).then(|| (now, answer.clone()));
         answer
     }
@@ -199,17 +184,13 @@ impl Sweeps {
             // One of an earlier round may be a slow host's, whose accusations will come too late.
             if self.shown.is_none_or(|(best, _)| best.round <= rank.round) {
                 self.shown = Some((rank, now));
-                if self.next.is_some() {
-                    self.plan(now + pause(post), post);
-                }
+                self.put_off(now, rank, post);
             }
             let active = lasting(now, txns).filter(|&txn| txns.is_active(txn)).filter_map(|txn| {
                 let left_ms = txns.deadline(txn)?.millis_since(now).try_into().unwrap_or(u32::MAX);
                 Some(Active { txn, left_ms })
             });
-            let nested = lasting(now, txns).filter_map(|txn| nested(txn, txns));
-            parts[0].doubted_users = queues.witnesses.doubted_users().collect();
-            parts.extend(split(queues, active.collect(), nested.collect()));
+            parts.extend(split(queues, active.collect()));
         }
         let count = parts.len() as u32;
         for (index, part) in (0..).zip(&mut parts) {
@@ -241,17 +222,20 @@ impl Sweeps {
         &mut self,
         now: Time,
         queues: &Queues,
+        confirmations: &mut Confirmations,
         post: &mut Post,
         out: &mut impl Sink,
     ) {
         if let Some((_, delay)) = self.next.take_if(|(due, _)| *due <= now) {
-            let is_busy = self.gathering.is_some() || self.untangling.is_some();
+            let is_busy =
+                self.gathering.is_some() || self.untangling.is_some() || confirmations.is_behind();
             if !is_busy && queues.has_older_than(now, SWEEP_AGE) && !planted!("no-sweep") {
                 out.count("sweeps");
                 let round = self.shown.map_or(0, |(rank, _)| rank.round.wrapping_add(1));
                 // A slow host would otherwise hide its waits from a quick one's sweep for the sake of its own.
                 let delay = delay + post.round_trip.usual();
-                let rank = Rank { round, delay_us: delay.as_micros() as u32, host: post.host() };
+                let (delay_us, host) = (delay.as_micros() as u32, post.host());
+                let rank = Rank { round, delay_us, host, confirms: Some(true) };
                 self.gathering = Some(Sweep::begin(now, self.random.random(), rank, post));
             }
             if !queues.is_empty() {
@@ -259,45 +243,31 @@ impl Sweeps {
             }
         }
         self.gather(now, post);
-        if self.untangle_at <= now && (self.untangling.is_some() || !self.polls.is_empty()) {
-            self.untangle(now, post, out);
-            self.untangle_at = now + UNTANGLING_PAUSE;
-        }
-    }
-
-    fn untangle(&mut self, now: Time, post: &mut Post, out: &mut impl Sink) {
-        if let Some(gathered) = &mut self.untangling {
-            gathered.advance(now, post, out);
-        }
-        // Where all are short of time, honest servers are doubted for being late, and a poll would make them later.
-        if let Some(done) = self.untangling.take_if(|it| it.untangling.is_done())
-            && done.has_accused
-            && post.lull.is_zero()
-            && !post.is_strained
-            && self.polls.len() < POLLS_MAX
+        if let Some((untangling, ways)) =
+            self.untangling.as_mut().filter(|_| self.untangle_at <= now)
         {
-            self.polls.extend(done.poll.map(|poll| (poll, done.routes, done.trees)));
+            for knot in untangling.advance(now) {
+                let (ways, give_up_at) = (ways.clone(), untangling.give_up_at());
+                let source = Source { ways, counter: "sweep_accusations", give_up_at };
+                confirmations.begin(now, knot, source, out);
+            }
+            post.turn_away(untangling.take_turned_away(), &ways.onward);
+            self.untangling.take_if(|(it, _)| it.is_done());
+            self.untangle_at = now + TURN_PAUSE;
         }
-        for (poll, routes, trees) in &mut self.polls {
-            let mut accusations = poll.advance(now, routes, post);
-            accusations.iter_mut().for_each(|it| it.links = trees.links(&it.steps));
-            post.accuse(accusations, routes, "sweep_accusations", out);
-        }
-        self.polls.retain(|(poll, ..)| !poll.is_over(now));
     }
 
-    pub fn handle_testimony(&mut self, id: u64, testimony: Testimony) {
-        if let Some((poll, ..)) = self.polls.iter_mut().find(|(poll, ..)| poll.id == id) {
-            poll.handle_testimony(testimony);
-        }
+    /// At the end of a turn. Tells the other hosts if this one is still busy with their waits.
+    pub fn note_backlog(&mut self, now: Time, confirmations: &Confirmations, post: &mut Post) {
+        self.choosing.take_if(|it| now.since(it.since) >= CHOOSING_TIME_MAX);
+        let is_busy = self.untangling.is_some() || confirmations.is_behind();
+        self.choosing.iter_mut().for_each(|it| it.note_turn(now, is_busy, post));
     }
 
     pub fn wake_at(&self) -> Option<Time> {
         let untangling = self.untangling.as_ref().map(|_| self.untangle_at);
         let gathering = self.gathering.as_ref().map(Sweep::wake_at);
-        let polls = self.polls.iter().map(|it| it.0.rests_until().unwrap_or_default());
-        let polls = polls.min().map(|due| due.max(self.untangle_at));
-        [self.next.map(|(due, _)| due), gathering, untangling, polls].into_iter().flatten().min()
+        [self.next.map(|(due, _)| due), gathering, untangling].into_iter().flatten().min()
     }
 
     fn gather(&mut self, now: Time, post: &mut Post) {
@@ -306,18 +276,13 @@ impl Sweeps {
         let is_complete = sweep.is_complete();
         if is_complete || (self.untangling.is_none() && sweep.is_stalled(now, post)) {
             if let Some(untangling) = sweep.take_graph() {
-                self.untangling = Some(Gathered {
-                    untangling,
-                    rank: sweep.rank(),
-                    routes: sweep.routes().clone(),
-                    trees: sweep.trees().clone(),
-                    hosts: sweep.shown().collect(),
-                    since: now,
-                    told_at: now,
-                    turns: 0,
-                    poll: sweep.poll(now),
-                    has_accused: false,
-                });
+                let (rank, onward) = (sweep.rank(), sweep.routes().clone());
+                let routes = sweep.shown().map(|host| onward.to(host)).collect();
+                let (turns, spent, busy_since, told) = Default::default();
+                self.choosing =
+                    Some(Chooser { rank, routes, since: now, turns, spent, busy_since, told });
+                let ways = Ways { finder: direct(post.host()), onward };
+                self.untangling = Some((untangling, ways.into()));
             }
             self.gathering.take_if(|sweep| is_complete || sweep.is_hopeless(now, post));
         }
@@ -343,26 +308,13 @@ fn pause(post: &Post) -> Duration {
     PAUSE + (4 * post.round_trip.usual()).min(2 * post.lull)
 }
 
-fn turn_away(mut txns: Vec<TxnId>, routes: &Routes, post: &mut Post) {
-    txns.sort_unstable_by_key(|txn| txn.birth);
-    for txns in txns.chunk_by(|a, b| a.birth == b.birth).flat_map(|it| it.chunks(PART_ENTRIES)) {
-        post.send(routes.to(txns[0].birth), 0, TurnAway { txns: txns.to_vec() });
-    }
-}
-
 fn lasting(now: Time, txns: &impl Transactions) -> impl Iterator<Item = TxnId> {
     txns.arrivals().filter(move |&(_, at)| now.since(at) >= SWEEP_AGE).map(|(txn, _)| txn)
 }
 
-fn nested(txn: TxnId, txns: &impl Transactions) -> Option<Nested> {
-    txns.superior(txn).filter(|&it| it != txn.birth).map(|superior| Nested { txn, superior })
-}
-
-fn split(queues: &Queues, active: Vec<Active>, nested: Vec<Nested>) -> Vec<Waits> {
+fn split(queues: &Queues, active: Vec<Active>) -> Vec<Waits> {
     let of_active = |active: &[Active]| Waits { active: active.to_vec(), ..Waits::default() };
     let mut parts: Vec<_> = active.chunks(PART_ENTRIES).map(of_active).collect();
-    let of_nested = |nested: &[Nested]| Waits { nested: nested.to_vec(), ..Waits::default() };
-    parts.extend(nested.chunks(PART_ENTRIES).map(of_nested));
     let mut room = 0;
     for queue in queues.all() {
         if queue.claims.len() >= room {

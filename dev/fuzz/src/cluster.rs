@@ -212,7 +212,7 @@ impl Cluster {
             if let Notice::Deadlock(FromDetector { kind: Some(from_detector::Kind::Check(it)) }) =
                 notice
             {
-                let checked = Checked { id: it.id, stands: false };
+                let checked = Checked { id: it.id, stands: false, fallen: vec![] };
                 self.tell(connection, ToDetector { kind: Some(checked.into()) });
             }
         }

@@ -2,7 +2,8 @@
 //!
 //! Transaction `i` may hold lock `i` and wait for the next lock in a ring. Every root and every
 //! lock table is on a host of its own, so each is read at a different instant. The search sees
-//! only the detectors' copies of the waits, which may be of any age.
+//! only the detectors' copies of the waits, which may be of any age. A server vouches for a wait and for the
+//! hold that it waits for apart, since either may be paired with an outsider's claim in a question.
 
 use stateright::{Model, Property};
 
@@ -12,7 +13,8 @@ const NO_PHANTOM: &str = "a victim was in a real cycle";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
-    AskTables,
+    AskAboutWaits,
+    AskAboutHolds,
     AskRoots,
     /// And not the detector's copy of it.
     AskTheTableItself,
@@ -32,12 +34,16 @@ struct Member {
     /// At its root. Its locks and waits go some time later.
     aborted: bool,
     holds: bool,
+    /// A hold that has ended never returns under its id.
+    has_held: bool,
     waits_begun: u8,
     /// The id of its wait: in the lock table, in the detector's copy, and as the search saw it.
     wait: Option<u8>,
     reported: Option<u8>,
     seen: Option<u8>,
-    edge_confirmed: bool,
+    wait_confirmed: bool,
+    /// That of the next member, for which it waits.
+    hold_confirmed: bool,
     root_confirmed: bool,
 }
 
@@ -57,7 +63,8 @@ enum Step {
     Unlock,
     Report,
     Search,
-    ConfirmEdge,
+    ConfirmWait,
+    ConfirmHold,
     ConfirmRoot,
     AbortAsVictim,
 }
@@ -69,7 +76,8 @@ impl Confirmation {
 
     fn is_confirmed(&self, member: &Member) -> bool {
         member.seen.is_some()
-            && (member.edge_confirmed || !self.keeps(Rule::AskTables))
+            && (member.wait_confirmed || !self.keeps(Rule::AskAboutWaits))
+            && (member.hold_confirmed || !self.keeps(Rule::AskAboutHolds))
             && (member.root_confirmed || !self.keeps(Rule::AskRoots))
     }
 }
@@ -84,8 +92,18 @@ impl Model for Confirmation {
 
     fn actions(&self, _: &Ring, actions: &mut Vec<(usize, Step)>) {
         use Step::*;
-        let steps =
-            [Lock, Wait, StopWaiting, Abort, Unlock, Report, Search, ConfirmEdge, ConfirmRoot];
+        let steps = [
+            Lock,
+            Wait,
+            StopWaiting,
+            Abort,
+            Unlock,
+            Report,
+            Search,
+            ConfirmWait,
+            ConfirmHold,
+            ConfirmRoot,
+        ];
         actions.extend((0..RING).flat_map(|member| steps.map(|step| (member, step))));
         actions.push((0, AbortAsVictim));
     }
@@ -97,7 +115,7 @@ impl Model for Confirmation {
         let may_confirm = all_seen || !self.keeps(Rule::SearchFirst);
         let me = &mut ring.members[index];
         match step {
-            Step::Lock if !me.aborted => me.holds = true,
+            Step::Lock if !me.aborted && !me.has_held => (me.holds, me.has_held) = (true, true),
             // The call may have been on its way when the root aborted.
             Step::Wait if next_is_held && me.wait.is_none() && me.waits_begun < WAITS_MAX => {
                 me.wait = Some(me.waits_begun);
@@ -105,17 +123,16 @@ impl Model for Confirmation {
             }
             Step::StopWaiting => me.wait = None,
             Step::Abort => me.aborted = true,
-            Step::Unlock if me.aborted => {
-                me.holds = false;
-                ring.members[(index + RING - 1) % RING].wait = None;
-            }
+            // Whoever waits for it may go on waiting, for an outsider.
+            Step::Unlock => me.holds = false,
             Step::Report => me.reported = me.wait,
             Step::Search if me.seen.is_none() => me.seen = me.reported,
-            Step::ConfirmEdge if may_confirm && me.seen.is_some() => {
+            Step::ConfirmWait if may_confirm && me.seen.is_some() => {
                 let now = if self.keeps(Rule::AskTheTableItself) { me.wait } else { me.reported };
-                me.edge_confirmed |=
+                me.wait_confirmed |=
                     now == me.seen || !self.keeps(Rule::CompareIds) && now.is_some();
             }
+            Step::ConfirmHold if may_confirm && next_is_held => me.hold_confirmed = true,
             Step::ConfirmRoot if may_confirm && !me.aborted => me.root_confirmed = true,
             Step::AbortAsVictim if !me.aborted => {
                 ring.victim_aborted = old.members.iter().all(|member| self.is_confirmed(member));
@@ -127,7 +144,8 @@ impl Model for Confirmation {
             // Nobody reads the copy again, and dropping it saves most of the states.
             ring.members[index].reported = None;
         }
-        ring.cycle_was_real |= ring.members.iter().all(|it| it.wait.is_some() && !it.aborted);
+        ring.cycle_was_real |=
+            ring.members.iter().all(|it| it.wait.is_some() && it.holds && !it.aborted);
         Some(ring)
     }
 
@@ -147,7 +165,8 @@ fn no_victim_is_innocent() {
 #[test]
 fn every_rule_is_needed() {
     use Rule::*;
-    for rule in [AskTables, AskRoots, AskTheTableItself, CompareIds, SearchFirst] {
+    for rule in [AskAboutWaits, AskAboutHolds, AskRoots, AskTheTableItself, CompareIds, SearchFirst]
+    {
         assert_eq!(crate::broken_property(Confirmation { without: Some(rule) }), Some(NO_PHANTOM));
     }
 }

@@ -128,7 +128,7 @@ impl Lock {
             if let Notice::Deadlock(notice) = notice
                 && let Some(Check(check)) = notice.kind
             {
-                let checked = Checked { id: check.id, stands: true };
+                let checked = Checked { id: check.id, stands: true, fallen: vec![] };
                 stage.ask(self.server, ToDetector { kind: Some(checked.into()) });
             }
         }

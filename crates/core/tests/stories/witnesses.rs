@@ -2,12 +2,13 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use amalgam_core::{Time, deadlock::Entries};
+use amalgam_core::{Input, Time, deadlock::Entries};
 use amalgam_wire::{
     Reason, Style, TxnId,
     deadlock::{
-        Change, Checked, Claim, FromDetector, Open, Report, Standing, ToDetector,
-        from_detector::Kind::Check, letter::Kind::Sighting,
+        Change, Checked, Claim, FromDetector, Letter, Open, Report, Standing, ToDetector,
+        from_detector::Kind::Check,
+        letter::Kind::{Accusation, Sighting},
     },
     local::Notice,
     peer::Message,
@@ -66,7 +67,10 @@ fn answer(stage: &mut Stage, server: Process, stands: bool) {
         if let Notice::Deadlock(notice) = notice
             && let Some(Check(check)) = notice.kind
         {
-            stage.ask(server, ToDetector { kind: Some(Checked { id: check.id, stands }.into()) });
+            stage.ask(
+                server,
+                ToDetector { kind: Some(Checked { id: check.id, stands, fallen: vec![] }.into()) },
+            );
         }
     }
 }
@@ -255,7 +259,10 @@ impl SlowServers {
             }
             while let Some(&(_, server, id)) = self.owed.front().filter(|it| it.0 <= stage.now) {
                 self.owed.pop_front();
-                stage.ask(server, ToDetector { kind: Some(Checked { id, stands: true }.into()) });
+                stage.ask(
+                    server,
+                    ToDetector { kind: Some(Checked { id, stands: true, fallen: vec![] }.into()) },
+                );
             }
             stage.pass_ms(10);
             members.iter().find_map(|&(owner, _)| stage.next(owner))
@@ -353,11 +360,11 @@ fn a_server_that_renews_what_it_denies_keeps_no_cycle_of_its_callers_standing() 
 enum Trick {
     /// It denies it after so many milliseconds, and then reports that queue anew.
     Deny(u64),
-    /// It answers only the checks that ask about nothing.
+    /// It answers nothing.
     Ignore,
 }
 
-/// Each liar has invented so many waits for each member of a ring, long enough ago for them to count as lasting.
+/// Each liar has invented so many waits for each member of a ring.
 fn outlasts_liars(liars: usize, stock: u64, trick: Trick, phase_ms: u64) -> bool {
     outlasts_liars_at(&vec![(7, 0); liars], stock, trick, phase_ms)
 }
@@ -402,12 +409,8 @@ fn ring_outlasts_liars(
                 let Notice::Deadlock(FromDetector { kind: Some(Check(check)) }) = notice else {
                     continue;
                 };
-                match (check.edges.first(), trick) {
-                    (None, _) => stage.ask(liar, checked(check.id, true)),
-                    (Some(edge), Trick::Deny(lag)) => {
-                        owed.push_back((ms + lag, liar, check.id, edge.wait >> 32))
-                    }
-                    (Some(_), Trick::Ignore) => {}
+                if let Trick::Deny(lag) = trick {
+                    owed.push_back((ms + lag, liar, check.id, check.edges[0].wait >> 32));
                 }
             }
         }
@@ -421,7 +424,7 @@ fn ring_outlasts_liars(
 }
 
 fn checked(id: u64, stands: bool) -> ToDetector {
-    ToDetector { kind: Some(Checked { id, stands }.into()) }
+    ToDetector { kind: Some(Checked { id, stands, fallen: vec![] }.into()) }
 }
 
 #[test]
@@ -473,9 +476,7 @@ fn nor_do_those_of_many_users() {
     assert!(late.is_empty(), "the liars have kept the cycle standing: {late:?}");
 }
 
-// Known issue: journal/bugs/liars-of-many-users-can-shield-a-cycle.md
 #[test]
-#[should_panic(expected = "the liars have kept the cycle standing")]
 fn liars_of_many_users_keep_no_knot_of_many_waits_standing() {
     let places = Vec::from_iter((1000..1012).map(|user| (7, user)));
     let is_broken = ring_outlasts_liars((100, 0), &places, 40, Trick::Deny(0), 0);
@@ -494,7 +495,7 @@ fn liars_of_many_users_keep_no_cycle_of_slow_servers_standing() {
 }
 
 #[test]
-fn a_poll_makes_no_victim_of_a_cycle_with_an_edge_that_is_denied() {
+fn a_cycle_with_an_edge_that_is_denied_has_no_victim() {
     let mut stage = Stage::new(8);
     let members = parties(&mut stage);
     let [first, second, last] = ring_of_three(&mut stage, members);
@@ -503,6 +504,65 @@ fn a_poll_makes_no_victim_of_a_cycle_with_an_edge_that_is_denied() {
         answer(&mut stage, last, false);
         assert_eq!(honest.pass_ms(&mut stage, 10, &members), None);
     }
+}
+
+/// An accusation is held up on its way. It arrives so much later, or else without the field that 0.3.0 does not send.
+#[test]
+fn a_root_confirms_an_accusation_that_is_old_or_comes_from_the_last_release() {
+    for (late_ms, stands) in [(0, false), (0, true), (2500, false), (2500, true)] {
+        let mut stage = Stage::new(8);
+        let members = parties(&mut stage);
+        let is_accusation = |it: &Letter| matches!(it.kind, Some(Accusation(_)));
+        stage.lose(move |_, _, it| {
+            matches!(it, Message::Deadlock(it) if it.letters.iter().any(is_accusation))
+        });
+        let servers = ring_of_three(&mut stage, members);
+        assert_eq!(
+            SlowServers::new(&servers, 0).pass_ms(&mut stage, 100 + late_ms, &members),
+            None
+        );
+        let (from, to, Message::Deadlock(mut message)) = stage.lost.remove(0) else { panic!() };
+        for letter in message.letters.iter_mut().filter(|_| late_ms == 0) {
+            if let Some(Accusation(it)) = &mut letter.kind {
+                (it.vouched_at_us, it.is_polled) = (None, None);
+            }
+        }
+        stage.input(to, Input::Message(from, message.into()));
+        assert_eq!(members.map(|it| stage.next(it.0)), [None, None, None]);
+        servers.into_iter().for_each(|server| answer(&mut stage, server, stands));
+        let heard = stage.next(members[2].0);
+        assert_eq!(format!("{heard:?}").contains("reason: Deadlock"), stands, "{heard:?}");
+    }
+}
+
+/// Each server also has a wait that it denies, in the same knot and the same check as those that stand.
+#[test]
+fn a_server_that_names_the_edges_that_have_fallen_vouches_for_the_others() {
+    let mut stage = Stage::new(8);
+    let members = parties::<3>(&mut stage);
+    let servers = ring_of_three(&mut stage, members);
+    for (server, (_, txn)) in servers.into_iter().zip(members) {
+        report(&mut stage, server, queue(2, true, &[txn], &[txn]));
+    }
+    let heard = (0..300).find_map(|_| {
+        for server in servers {
+            while let Some(notice) = stage.next(server) {
+                let Notice::Deadlock(FromDetector { kind: Some(Check(check)) }) = notice else {
+                    continue;
+                };
+                let fallen = (0..).zip(&check.edges).filter(|(_, it)| it.waiter == it.blocker);
+                let fallen = Vec::from_iter(fallen.map(|(place, _)| place));
+                // A check of the ring alone is ignored, so only one with a fallen edge can vouch for it.
+                if !fallen.is_empty() {
+                    let checked = Checked { id: check.id, stands: false, fallen };
+                    stage.ask(server, ToDetector { kind: Some(checked.into()) });
+                }
+            }
+        }
+        stage.pass_ms(10);
+        members.iter().find_map(|&(owner, _)| stage.next(owner))
+    });
+    assert!(format!("{heard:?}").contains("it was in a cycle of 3 waits"), "{heard:?}");
 }
 
 #[test]
@@ -524,22 +584,11 @@ fn a_knot_of_too_many_waits_loses_its_youngest_as_overload() {
     }
     // Nobody vouches for a wait, so no quick search comes first.
     let heard = (0..300).find_map(|_| {
-        servers.iter().for_each(|&server| answer_only_empty_checks(&mut stage, server));
         stage.pass_ms(10);
         stage.next(members[3].0)
     });
     assert!(format!("{heard:?}").contains("reason: Overload"), "{heard:?}");
     assert!(members[..3].iter().all(|it| stage.next(it.0).is_none()));
-}
-
-fn answer_only_empty_checks(stage: &mut Stage, server: Process) {
-    while let Some(notice) = stage.next(server) {
-        if let Notice::Deadlock(FromDetector { kind: Some(Check(check)) }) = notice
-            && check.edges.is_empty()
-        {
-            stage.ask(server, checked(check.id, true));
-        }
-    }
 }
 
 /// Six hosts have 100,000 claims each, and one has 2,000. All wait for one holder, which joins them in a sweep.

@@ -6,7 +6,7 @@ mod inspect;
 mod room;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Range},
     time::Duration,
 };
 
@@ -18,13 +18,12 @@ use bytes::Bytes;
 
 pub use self::room::Entries;
 use self::room::Room;
-use super::witnesses::Witnesses;
 
 /// Queues and claims together. A queue of this length still fits in a frame.
 const ENTRIES_MAX: usize = 1 << 17;
 
-/// Most cycles are broken before their claims are this old.
-const LASTING_AGE: Duration = Duration::from_millis(500);
+/// How far from each end of a range of claims another is sought, to stand in for one that has ended.
+const STAND_IN_LOOKS: usize = 32;
 
 /// How much of a queue a quick search is shown.
 const EXCERPT_HOLDERS_MAX: usize = 32;
@@ -54,10 +53,7 @@ pub(super) struct Queues {
     host: HostId,
     copies: BTreeMap<QueueId, QueueCopy>,
     waits: BTreeSet<(TxnId, ClaimId)>,
-    pub witnesses: Witnesses,
     room: Room,
-    /// How many changes it has taken.
-    version: u64,
 }
 
 /// What came of a report.
@@ -78,8 +74,6 @@ struct QueueCopy {
     /// Of each claim, and since when it has had it.
     places: BTreeMap<u64, (Place, Time)>,
     holders: usize,
-    /// That of all the queues, when this one last changed.
-    version: u64,
     opened: Time,
     /// When a wait was last granted.
     moved: Time,
@@ -87,14 +81,7 @@ struct QueueCopy {
 
 impl Queues {
     pub fn new(host: HostId) -> Self {
-        Self {
-            host,
-            copies: BTreeMap::new(),
-            waits: BTreeSet::new(),
-            witnesses: Witnesses::default(),
-            room: Room::default(),
-            version: 0,
-        }
+        Self { host, copies: BTreeMap::new(), waits: BTreeSet::new(), room: Room::default() }
     }
 
     /// `age_of` knows the transactions that have called this server, and no others can wait there.
@@ -108,10 +95,8 @@ impl Queues {
         user_of: impl Fn(TxnId) -> u32,
     ) -> Applied {
         let mut applied = Applied::default();
-        self.witnesses.note_report(now, reporter);
         self.room.forget_old_counts(now);
         for change in changes {
-            self.version += 1;
             let id = QueueId { host: self.host, reporter, table, queue: change.queue };
             match change.kind {
                 Some(Kind::Open(open)) => self.open(now, id, server, open),
@@ -142,38 +127,48 @@ impl Queues {
         for id in self.reported_by(reporter).collect::<Vec<_>>() {
             self.close(id);
         }
-        self.witnesses.forget(reporter);
+        self.room.users_by_reporter.remove(&reporter);
     }
 
     /// Drops the waits whose transactions no longer have a part at their reporters.
     pub fn retain_waits(&mut self, has_joined: impl Fn(TxnId, u64) -> bool) {
         let left = self.waits.iter().filter(|(txn, wait)| !has_joined(*txn, wait.queue.reporter));
         for ClaimId { queue, place: (.., id) } in Vec::from_iter(left.map(|&(_, wait)| wait)) {
-            self.version += 1;
             self.remove(queue, id);
         }
     }
 
-    pub fn reported_by(&self, reporter: u64) -> impl Iterator<Item = QueueId> {
+    fn reported_by(&self, reporter: u64) -> impl Iterator<Item = QueueId> {
         let first = QueueId { host: self.host, reporter, table: 0, queue: 0 };
         self.copies.range(first..).map(|(&id, _)| id).take_while(move |id| id.reporter == reporter)
     }
 
-    /// A number that changes whenever the queue does.
-    pub fn version(&self, id: QueueId) -> Option<u64> {
-        self.copies.get(&id).map(|copy| copy.version)
-    }
-
-    /// Whether its server has reported that this edge stands.
-    pub fn shows(&self, id: QueueId, edge: &Edge) -> bool {
-        let Some(copy) = self.copies.get(&id) else { return false };
-        let claim =
-            |id| copy.places.get(&id).and_then(|(place, _)| copy.claims.get(place)).copied();
-        claim(edge.wait).zip(claim(edge.obstacle)).is_some_and(|(wait, obstacle)| {
-            (wait.txn, obstacle.txn) == (edge.waiter, edge.blocker)
-                && place_of(wait) >= FRONT
-                && place_of(obstacle) < place_of(wait)
-        })
+    /// The edges by which a server can vouch for the wait and for the obstacle of this one, as far as those are still
+    /// reported. That is the edge itself, unless one of the two has ended.
+    pub fn proofs_of(&self, id: QueueId, edge: Edge, may_wait: bool) -> [Option<Edge>; 2] {
+        let Some(copy) = self.copies.get(&id) else { return [None; 2] };
+        let find = |id, txn| {
+            let claim = copy.claims.get(&copy.places.get(&id)?.0);
+            claim.filter(|it| it.txn == txn)
+        };
+        let wait = find(edge.wait, edge.waiter).filter(|&&it| may_wait && place_of(it) >= FRONT);
+        let pair = |wait: &Claim, other: &Claim| {
+            let stands = copy.pool || (wait.txn != other.txn && wait.conflicts_with(other));
+            let (obstacle, blocker) = (other.id, other.txn);
+            stands.then_some(Edge { wait: wait.id, waiter: wait.txn, obstacle, blocker })
+        };
+        match (wait, find(edge.obstacle, edge.blocker)) {
+            (Some(_), Some(_)) => [Some(edge); 2],
+            (Some(wait), None) => {
+                let ahead = copy.claims.range(..if copy.pool { FRONT } else { place_of(*wait) });
+                [ends(ahead).find_map(|other| pair(wait, other)), None]
+            }
+            (None, Some(obstacle)) => {
+                let behind = copy.claims.range(place_of(*obstacle).max(FRONT)..);
+                [None, ends(behind).find_map(|wait| pair(wait, obstacle))]
+            }
+            (None, None) => [None; 2],
+        }
     }
 
     pub fn entries(&self) -> usize {
@@ -194,16 +189,7 @@ impl Queues {
 
     pub fn all(&self) -> impl Iterator<Item = Queue> {
         let awaited = self.copies.iter().filter(|(_, copy)| !copy.is_idle());
-        awaited.filter(|(id, _)| self.is_believed(**id)).map(|(&id, copy)| {
-            let mut queue = copy.with_claims(id, copy.claims.values());
-            if self.witnesses.is_overdue(id.reporter) {
-                queue.is_overdue = Some(true);
-            } else if !self.witnesses.is_doubted(id.reporter) {
-                queue.is_lasting = copy.lasting(self.witnesses.now);
-                queue.user = queue.is_lasting.first().map(|_| self.witnesses.user(id.reporter));
-            }
-            queue
-        })
+        awaited.map(|(&id, copy)| copy.with_claims(id, copy.claims.values()))
     }
 
     pub fn holders(&self) -> impl Iterator<Item = TxnId> {
@@ -249,7 +235,7 @@ impl Queues {
         let copy = self.copies.get(&queue).filter(|_| place >= FRONT)?;
         let wait = copy.claims.get(&place)?;
         let holders_max = if copy.pool { EXCERPT_POOL_HOLDERS_MAX } else { EXCERPT_HOLDERS_MAX };
-        if !self.is_shown(queue) || (copy.pool && copy.holders > holders_max) {
+        if copy.pool && copy.holders > holders_max {
             return None;
         }
         let holders = copy.claims.range(..FRONT).take(holders_max);
@@ -266,14 +252,6 @@ impl Queues {
                 claims.chain(buried.and_then(|it| self.claim(it))).chain([wait]),
             ),
         )
-    }
-
-    fn is_shown(&self, id: QueueId) -> bool {
-        self.is_believed(id) && !self.witnesses.is_overdue(id.reporter)
-    }
-
-    fn is_believed(&self, id: QueueId) -> bool {
-        self.witnesses.is_believed(id.reporter, |queue| self.version(queue))
     }
 
     /// Returns those whose waits cannot be known without this claim. Without a holder that is the whole
@@ -299,25 +277,15 @@ impl Queues {
         }
         let key = Bytes::copy_from_slice(&key[..key.len().min(KEY_BYTES_MAX)]);
         let (server, (claims, places)) = (server.to_owned(), Default::default());
-        let (holders, version) = (0, self.version);
-        let copy = QueueCopy {
-            server,
-            key,
-            pool,
-            claims,
-            places,
-            holders,
-            version,
-            opened: now,
-            moved: now,
-        };
-        self.room.resize(id, &self.witnesses, 0, copy.size());
+        let copy =
+            QueueCopy { server, key, pool, claims, places, holders: 0, opened: now, moved: now };
+        self.room.resize(id, 0, copy.size());
         self.copies.insert(id, copy);
     }
 
     fn close(&mut self, id: QueueId) {
         let Some(copy) = self.copies.remove(&id) else { return };
-        self.room.resize(id, &self.witnesses, copy.size(), 0);
+        self.room.resize(id, copy.size(), 0);
         for (&place, wait) in copy.claims.range(FRONT..) {
             self.waits.remove(&(wait.txn, ClaimId { queue: id, place }));
         }
@@ -329,8 +297,8 @@ impl Queues {
         let before = copy.size();
         copy.claims.insert(place, claim);
         copy.places.insert(claim.id, (place, now));
-        (copy.holders, copy.version) = (copy.holders + usize::from(place < FRONT), self.version);
-        self.room.resize(queue, &self.witnesses, before, copy.size());
+        copy.holders += usize::from(place < FRONT);
+        self.room.resize(queue, before, copy.size());
         let id = ClaimId { queue, place };
         if place < FRONT {
             if was_known {
@@ -347,11 +315,17 @@ impl Queues {
         let Some((place, _)) = copy.places.remove(&id) else { return false };
         let before = copy.size();
         let claim = copy.claims.remove(&place).expect("every place has its claim");
-        (copy.holders, copy.version) = (copy.holders - usize::from(place < FRONT), self.version);
-        self.room.resize(queue, &self.witnesses, before, copy.size());
+        copy.holders -= usize::from(place < FRONT);
+        self.room.resize(queue, before, copy.size());
         self.waits.remove(&(claim.txn, ClaimId { queue, place }));
         true
     }
+}
+
+/// The first few and the last few.
+fn ends(claims: Range<'_, Place, Claim>) -> impl Iterator<Item = &Claim> {
+    let last = claims.clone().rev().take(STAND_IN_LOOKS);
+    claims.take(STAND_IN_LOOKS).chain(last).map(|(_, claim)| claim)
 }
 
 /// How many entries a queue counts as. Each wait at a pool has an edge to every holder, in the graph and in an
@@ -375,17 +349,6 @@ impl QueueCopy {
         if self.is_idle() { 0 } else { self.size() }
     }
 
-    /// For each claim in order, or nothing if none is lasting. A part of a pool's holders would make it look stuck.
-    fn lasting(&self, now: Time) -> Vec<bool> {
-        if now.since(self.opened) < LASTING_AGE {
-            return Vec::new();
-        }
-        let is_lasting = |claim: &Claim| now.since(self.places[&claim.id].1) >= LASTING_AGE;
-        let all: Vec<_> = self.claims.values().map(is_lasting).collect();
-        let is_partial = self.pool && all[..self.holders].contains(&false);
-        if is_partial || !all.contains(&true) { Vec::new() } else { all }
-    }
-
     fn with_claims<'a>(
         &self,
         id: QueueId,
@@ -394,6 +357,6 @@ impl QueueCopy {
         let mut copies = Vec::with_capacity(claims.clone().count());
         copies.extend(claims);
         let (server, key) = (self.server.clone(), self.key.clone());
-        Queue { id, server, key, pool: self.pool, claims: copies, ..Queue::default() }
+        Queue { id, server, key, pool: self.pool, claims: copies }
     }
 }

@@ -11,7 +11,6 @@ use amalgam_wire::{
 };
 
 use super::{ClaimId, ENTRIES_MAX, FRONT, Place, QueueCopy, Queues, place_of, size_of_queue};
-use crate::witnesses::Witnesses;
 
 /// Claims leave room for new queues, since only a queue's first claim tells for whom it is opened.
 const OPENING_RESERVE: usize = 1024;
@@ -36,6 +35,7 @@ enum Scope {
 #[derive(Default)]
 pub(super) struct Room {
     total: usize,
+    pub users_by_reporter: BTreeMap<u64, u32>,
     /// The user of each reporter that has any entries, and their number.
     servers: BTreeMap<u64, (u32, usize)>,
     users: BTreeMap<u32, usize>,
@@ -49,9 +49,13 @@ impl Room {
         self.total
     }
 
-    pub fn resize(&mut self, id: QueueId, witnesses: &Witnesses, before: usize, after: usize) {
-        let (user, of_server) =
-            self.servers.entry(id.reporter).or_insert_with(|| (witnesses.user(id.reporter), 0));
+    fn user(&self, reporter: u64) -> u32 {
+        self.users_by_reporter.get(&reporter).copied().unwrap_or_default()
+    }
+
+    pub fn resize(&mut self, id: QueueId, before: usize, after: usize) {
+        let user = self.user(id.reporter);
+        let (user, of_server) = self.servers.entry(id.reporter).or_insert((user, 0));
         for entries in [&mut self.total, self.users.entry(*user).or_default(), &mut *of_server] {
             *entries = *entries + after - before;
         }
@@ -66,6 +70,10 @@ impl Room {
 }
 
 impl Queues {
+    pub fn note_user(&mut self, reporter: u64, user: u32) {
+        self.room.users_by_reporter.insert(reporter, user);
+    }
+
     pub fn allow(&mut self, most: Entries) {
         self.room.allowed = Some(most);
     }
@@ -73,7 +81,7 @@ impl Queues {
     pub fn entries_of(&self, reporter: u64) -> Entries {
         Entries {
             of_server: self.room.servers.get(&reporter).map_or(0, |it| it.1),
-            of_user: self.room.users.get(&self.witnesses.user(reporter)).copied().unwrap_or(0),
+            of_user: self.room.users.get(&self.room.user(reporter)).copied().unwrap_or(0),
         }
     }
 
@@ -111,7 +119,7 @@ impl Queues {
         match self.room.allowed {
             Some(most) if exceeds(used.of_server, most.of_server) => Some(Scope::Server(reporter)),
             Some(most) if exceeds(used.of_user, most.of_user) => {
-                Some(Scope::User(self.witnesses.user(reporter)))
+                Some(Scope::User(self.room.user(reporter)))
             }
             _ => exceeds(self.room.total, ENTRIES_MAX - OPENING_RESERVE).then_some(Scope::Host),
         }
@@ -120,7 +128,7 @@ impl Queues {
     fn is_within(&self, scope: Scope, wait: ClaimId) -> bool {
         match scope {
             Scope::Server(reporter) => wait.queue.reporter == reporter,
-            Scope::User(user) => self.witnesses.user(wait.queue.reporter) == user,
+            Scope::User(user) => self.room.user(wait.queue.reporter) == user,
             Scope::Host => true,
         }
     }
@@ -141,7 +149,6 @@ impl Queues {
         let waits = self.waits_from(txn, QueueId::default());
         let waits = Vec::from_iter(waits.filter(|&wait| self.is_within(scope, wait)));
         for &ClaimId { queue, place: (.., id) } in &waits {
-            self.version += 1;
             if self.remove(queue, id) && self.copies[&queue].is_idle() {
                 self.close(queue);
             }
@@ -170,7 +177,7 @@ impl Queues {
         }
         let mut users = BTreeMap::<u32, (usize, BinaryHeap<_>)>::new();
         for (&reporter, &(size, _)) in &servers {
-            let (of_user, fullest) = users.entry(self.witnesses.user(reporter)).or_default();
+            let (of_user, fullest) = users.entry(self.room.user(reporter)).or_default();
             *of_user += size;
             fullest.push((size, reporter));
         }
@@ -184,7 +191,6 @@ impl Queues {
                 servers.get_mut(&reporter).and_then(|(_, waits)| waits.pop())
         {
             let before = self.copies[&queue].shown_size();
-            self.version += 1;
             self.remove(queue, id);
             let freed = before - self.copies[&queue].shown_size();
             shown -= freed;

@@ -39,7 +39,9 @@ impl Reports {
             Some(from_detector::Kind::Check(Check { id, table, edges }))
                 if *table == self.table =>
             {
-                Some(Checked { id: *id, stands: edges.iter().all(stands) })
+                let fallen = (0..).zip(edges).filter(|(_, edge)| !stands(edge));
+                let fallen = Vec::from_iter(fallen.map(|(place, _)| place));
+                Some(Checked { id: *id, stands: fallen.is_empty(), fallen })
             }
             _ => None,
         }

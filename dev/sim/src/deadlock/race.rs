@@ -50,49 +50,58 @@ impl Races {
 
 /// Runs one cluster. With `forged`, the network answers yes to every question of a confirmation.
 pub fn race(seed: u64, forged: bool) -> Races {
-    run(seed, forged, false, None, request)
+    run(seed, |it| it.forged = forged, request)
 }
 
 /// Runs the same cluster with no links but those that calls use, so that letters take detours.
 pub fn race_beside_cuts(seed: u64) -> Races {
-    run(seed, false, true, None, request)
+    run(seed, |it| it.cut = true, request)
 }
 
 /// The same during a slow start, when sweeps are rarer and repeat less.
 #[cfg(test)]
 pub(super) fn race_beside_cuts_in_a_lull(seed: u64) -> Races {
-    run(seed, false, true, Some(Duration::from_millis(500)), request)
+    run(seed, |it| (it.cut, it.lull) = (true, Some(Duration::from_millis(500))), request)
+}
+
+/// The same as [`race`], during an upgrade from 0.3.0. With `cut`, its hosts also relay.
+#[cfg(test)]
+pub(super) fn race_in_a_mixed_fleet(seed: u64, cut: bool) -> Races {
+    run(seed, |it| (it.cut, it.outdated) = (cut, 0..1 + seed as u32 % 3), request)
 }
 
 /// The same as [`race`], with half of the requests for locks being to add to a counter.
 #[cfg(test)]
 pub(super) fn race_with_adders(seed: u64) -> Races {
-    run(seed, false, false, None, |world, key| {
-        let mut request = request(world, key);
-        if let Want::Lock(_, mode) = &mut request.want {
-            *mode = [Mode::Add, Mode::Add, Mode::Shared, *mode][world.random.random_range(0..4)];
-        }
-        request
-    })
+    run(
+        seed,
+        |_| {},
+        |world, key| {
+            let mut request = request(world, key);
+            if let Want::Lock(_, mode) = &mut request.want {
+                *mode =
+                    [Mode::Add, Mode::Add, Mode::Shared, *mode][world.random.random_range(0..4)];
+            }
+            request
+        },
+    )
 }
 
 /// Draws a request for a key.
 type Draw = fn(&mut World, u64) -> Request;
 
-fn run(seed: u64, forged: bool, cut: bool, lull: Option<Duration>, request: Draw) -> Races {
+fn run(seed: u64, change: impl FnOnce(&mut Weather), request: Draw) -> Races {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut one_of = |choices: &[u64]| *choices.choose(&mut random).unwrap_or(&1);
-    let weather = Weather {
+    let mut weather = Weather {
         one_way_us: 50..one_of(&[200, 1_000, 4_000]),
         local_us: 10..one_of(&[100, 2_000]),
         release_us: 50..one_of(&[1_000, 20_000]),
         mishap: one_of(&[0, 1, 5]) as f64 / 100.0,
         skew: Duration::from_secs([0, 1, 3600][seed as usize % 3]),
-        cut,
-        forged,
-        lull,
         ..Weather::calm(0)
     };
+    change(&mut weather);
     let (hosts, keys) = (one_of(&[1, 2, 3, 5, 8]), one_of(&[16, 32, 64]));
     let mut world = World::new(hosts as u32, weather, seed);
     for _ in 0..one_of(&[0, 2, 16]) {

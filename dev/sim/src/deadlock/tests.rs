@@ -41,6 +41,15 @@ fn without_confirmation_there_are_false_victims() {
 }
 
 #[test]
+fn a_mixed_fleet_makes_no_false_victim_and_no_lasting_deadlock() {
+    let races = (1..=80).map(|seed| race::race_in_a_mixed_fleet(seed, seed % 2 == 0));
+    let races = races.fold(Races::default(), Races::and);
+    assert!(races.victims > 5_000 && races.refuted > 500, "too tame: {races:?}");
+    assert_eq!((races.false_victims, races.stranded), (0, 0), "{races:?}");
+    assert!(races.longest_deadlock < PROMISED, "{races:?}");
+}
+
+#[test]
 fn a_seed_repeats_its_run() {
     assert_eq!(race(5, false), race(5, false));
 }
@@ -244,10 +253,10 @@ fn cycles_are_broken_although_their_roots_answer_after_the_last_repeat() {
     assert_eq!(measured.victims, 70);
 }
 
-// Known issue: journal/bugs/slow-hosts-delay-their-cycles.md
 #[test]
-#[should_panic(expected = "a cycle was late")]
 fn cycles_are_broken_in_time_although_two_hosts_are_800_ms_slower() {
-    let measured = cases::cycles_beside_slow_hosts(1, 70, Duration::from_millis(800));
-    assert!(measured.broken_within(1.0) <= PROMISED, "a cycle was late: {measured:?}");
+    for seed in 1..=8 {
+        let measured = cases::cycles_beside_slow_hosts(seed, 70, Duration::from_millis(800));
+        assert_all_broken(&measured, PROMISED);
+    }
 }

@@ -10,7 +10,11 @@ use amalgam::locks::Reporter;
 use amalgam_core::{Outbox, Output, SessionId, Time, deadlock::Detector};
 use amalgam_wire::{
     HostId, TxnId,
-    deadlock::{DetectorMessage, FromDetector, ToDetector, letter, to_detector},
+    deadlock::{
+        Change, DetectorMessage, FromDetector, Report, ToDetector,
+        change::Kind::{Close, Remove},
+        letter, to_detector,
+    },
     local::Notice,
     peer::Message,
 };
@@ -50,6 +54,8 @@ pub(super) struct Weather {
     pub lull: Option<Duration>,
     /// These hosts are short of processor time, and end a turn only this often.
     pub starved: (Range<HostId>, Duration),
+    /// The messages from and to these hosts lose the fields that 0.3.0 does not know.
+    pub outdated: Range<HostId>,
 }
 
 impl Weather {
@@ -69,6 +75,7 @@ impl Weather {
             forged: false,
             lull: None,
             starved: (0..0, Duration::ZERO),
+            outdated: 0..0,
         }
     }
 }
@@ -224,6 +231,11 @@ impl World {
                 (Some(to_detector::Kind::Report(it)), Some(census)) => {
                     census.note(self.now, id, it)
                 }
+                (Some(to_detector::Kind::Report(it)), None)
+                    if self.weather.forged && it.table == 0 =>
+                {
+                    self.hold_back_ends(id, it)
+                }
                 _ => {}
             }
             self.send_locally(id, |run| Event::Request(id, run, request));
@@ -233,6 +245,19 @@ impl World {
         if let Some(due) = sooner(&mut attached.wake_at, due, now) {
             self.schedule(due, Event::WakeServer(id));
         }
+    }
+
+    /// A host says no for a claim whose end has been reported, also to itself, where no network could forge that.
+    /// So it hears of the ends in a lock table only when a search has had time to finish.
+    fn hold_back_ends(&mut self, id: ServerId, report: &mut Report) {
+        let is_end = |it: &mut Change| matches!(it.kind, Some(Remove(_) | Close(_)));
+        let ends = Report { changes: report.changes.extract_if(.., is_end).collect(), ..*report };
+        let at = self.now + Duration::from_micros(10 * self.weather.one_way_us.end);
+        let (run, kind) = (self.hosts[id.host as usize].run, Some(ends.into()));
+        self.schedule(
+            at.max(self.hosts[id.host as usize].servers[id.index].clear_at),
+            Event::Request(id, run, ToDetector { kind }),
+        );
     }
 
     fn attached(&mut self, id: ServerId) -> &mut Attached {
@@ -326,6 +351,9 @@ impl World {
             if let Some(letter::Kind::Testimony(testimony)) = &mut letter.kind {
                 testimony.yes |= forged;
             }
+            if self.weather.outdated.contains(&from) || self.weather.outdated.contains(&to) {
+                letter.kind.iter_mut().for_each(drop_new_fields);
+            }
         }
         let repeat = self.random.random_bool(mishap).then(|| message.clone());
         for message in repeat.into_iter().chain([message]) {
@@ -363,6 +391,21 @@ impl World {
                 self.schedule(noticed, Event::Txn(TxnEvent::Abort(txn)));
             }
         }
+    }
+}
+
+fn drop_new_fields(kind: &mut letter::Kind) {
+    use letter::Kind;
+    match kind {
+        Kind::AskNeighbours(it) => (it.rank.confirms, it.entries_max) = (None, None),
+        Kind::Neighbours(it) => it.is_showing = None,
+        Kind::AskWaits(it) => it.rank.confirms = None,
+        Kind::Choosing(it) => it.rank.confirms = None,
+        Kind::Accusation(it) => it.vouched_at_us = None,
+        Kind::AskActive(it) => it.others.clear(),
+        Kind::AskStands(it) => it.queues.clear(),
+        Kind::Testimony(it) => (it.ended, it.at_us) = (Vec::new(), None),
+        Kind::Seek(_) | Kind::Sighting(_) | Kind::Waits(_) | Kind::TurnAway(_) => {}
     }
 }
 

@@ -13,22 +13,9 @@ class Standing(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     STANDING_HOLDING: _ClassVar[Standing]
     STANDING_UPGRADING: _ClassVar[Standing]
     STANDING_QUEUED: _ClassVar[Standing]
-
-class Look(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
-    __slots__ = ()
-    LOOK_BLAMELESS: _ClassVar[Look]
-    LOOK_BLAMELESS_HERE: _ClassVar[Look]
-    LOOK_LASTING: _ClassVar[Look]
-    LOOK_USUAL: _ClassVar[Look]
-    LOOK_OVERDUE: _ClassVar[Look]
 STANDING_HOLDING: Standing
 STANDING_UPGRADING: Standing
 STANDING_QUEUED: Standing
-LOOK_BLAMELESS: Look
-LOOK_BLAMELESS_HERE: Look
-LOOK_LASTING: Look
-LOOK_USUAL: Look
-LOOK_OVERDUE: Look
 
 class Claim(_message.Message):
     __slots__ = ("id", "txn", "age", "exclusive", "standing", "turn", "adds", "is_over_cap")
@@ -121,12 +108,14 @@ class Check(_message.Message):
     def __init__(self, id: _Optional[int] = ..., table: _Optional[int] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...) -> None: ...
 
 class Checked(_message.Message):
-    __slots__ = ("id", "stands")
+    __slots__ = ("id", "stands", "fallen")
     ID_FIELD_NUMBER: _ClassVar[int]
     STANDS_FIELD_NUMBER: _ClassVar[int]
+    FALLEN_FIELD_NUMBER: _ClassVar[int]
     id: int
     stands: bool
-    def __init__(self, id: _Optional[int] = ..., stands: _Optional[bool] = ...) -> None: ...
+    fallen: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, id: _Optional[int] = ..., stands: _Optional[bool] = ..., fallen: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class QueueId(_message.Message):
     __slots__ = ("host", "reporter", "table", "queue")
@@ -141,24 +130,18 @@ class QueueId(_message.Message):
     def __init__(self, host: _Optional[int] = ..., reporter: _Optional[int] = ..., table: _Optional[int] = ..., queue: _Optional[int] = ...) -> None: ...
 
 class Queue(_message.Message):
-    __slots__ = ("id", "server", "key", "pool", "claims", "is_lasting", "is_overdue", "user")
+    __slots__ = ("id", "server", "key", "pool", "claims")
     ID_FIELD_NUMBER: _ClassVar[int]
     SERVER_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     POOL_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_FIELD_NUMBER: _ClassVar[int]
-    IS_LASTING_FIELD_NUMBER: _ClassVar[int]
-    IS_OVERDUE_FIELD_NUMBER: _ClassVar[int]
-    USER_FIELD_NUMBER: _ClassVar[int]
     id: QueueId
     server: str
     key: bytes
     pool: bool
     claims: _containers.RepeatedCompositeFieldContainer[Claim]
-    is_lasting: _containers.RepeatedScalarFieldContainer[bool]
-    is_overdue: bool
-    user: int
-    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., pool: _Optional[bool] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., is_lasting: _Optional[_Iterable[bool]] = ..., is_overdue: _Optional[bool] = ..., user: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., pool: _Optional[bool] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ...) -> None: ...
 
 class DetectorMessage(_message.Message):
     __slots__ = ("letters", "sent_us", "echo_us")
@@ -233,36 +216,42 @@ class Sighting(_message.Message):
     def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., active: _Optional[bool] = ..., callees: _Optional[_Iterable[int]] = ..., excerpts: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ...) -> None: ...
 
 class Rank(_message.Message):
-    __slots__ = ("round", "delay_us", "host")
+    __slots__ = ("round", "delay_us", "host", "confirms")
     ROUND_FIELD_NUMBER: _ClassVar[int]
     DELAY_US_FIELD_NUMBER: _ClassVar[int]
     HOST_FIELD_NUMBER: _ClassVar[int]
+    CONFIRMS_FIELD_NUMBER: _ClassVar[int]
     round: int
     delay_us: int
     host: int
-    def __init__(self, round: _Optional[int] = ..., delay_us: _Optional[int] = ..., host: _Optional[int] = ...) -> None: ...
+    confirms: bool
+    def __init__(self, round: _Optional[int] = ..., delay_us: _Optional[int] = ..., host: _Optional[int] = ..., confirms: _Optional[bool] = ...) -> None: ...
 
 class AskNeighbours(_message.Message):
-    __slots__ = ("rank", "tries")
+    __slots__ = ("rank", "tries", "entries_max")
     RANK_FIELD_NUMBER: _ClassVar[int]
     TRIES_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_MAX_FIELD_NUMBER: _ClassVar[int]
     rank: Rank
     tries: int
-    def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ...) -> None: ...
+    entries_max: int
+    def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ..., entries_max: _Optional[int] = ...) -> None: ...
 
 class Neighbours(_message.Message):
-    __slots__ = ("tries", "hosts", "has_waits", "entries", "strangers")
+    __slots__ = ("tries", "hosts", "has_waits", "entries", "strangers", "is_showing")
     TRIES_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     HAS_WAITS_FIELD_NUMBER: _ClassVar[int]
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     STRANGERS_FIELD_NUMBER: _ClassVar[int]
+    IS_SHOWING_FIELD_NUMBER: _ClassVar[int]
     tries: int
     hosts: _containers.RepeatedScalarFieldContainer[int]
     has_waits: bool
     entries: int
     strangers: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, tries: _Optional[int] = ..., hosts: _Optional[_Iterable[int]] = ..., has_waits: _Optional[bool] = ..., entries: _Optional[int] = ..., strangers: _Optional[_Iterable[int]] = ...) -> None: ...
+    is_showing: bool
+    def __init__(self, tries: _Optional[int] = ..., hosts: _Optional[_Iterable[int]] = ..., has_waits: _Optional[bool] = ..., entries: _Optional[int] = ..., strangers: _Optional[_Iterable[int]] = ..., is_showing: _Optional[bool] = ...) -> None: ...
 
 class AskWaits(_message.Message):
     __slots__ = ("rank", "tries", "entries_max")
@@ -275,30 +264,18 @@ class AskWaits(_message.Message):
     def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ..., entries_max: _Optional[int] = ...) -> None: ...
 
 class Waits(_message.Message):
-    __slots__ = ("queues", "active", "tries", "part", "parts", "nested", "doubted_users")
+    __slots__ = ("queues", "active", "tries", "part", "parts")
     QUEUES_FIELD_NUMBER: _ClassVar[int]
     ACTIVE_FIELD_NUMBER: _ClassVar[int]
     TRIES_FIELD_NUMBER: _ClassVar[int]
     PART_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
-    NESTED_FIELD_NUMBER: _ClassVar[int]
-    DOUBTED_USERS_FIELD_NUMBER: _ClassVar[int]
     queues: _containers.RepeatedCompositeFieldContainer[Queue]
     active: _containers.RepeatedCompositeFieldContainer[Active]
     tries: int
     part: int
     parts: int
-    nested: _containers.RepeatedCompositeFieldContainer[Nested]
-    doubted_users: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., active: _Optional[_Iterable[_Union[Active, _Mapping]]] = ..., tries: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., nested: _Optional[_Iterable[_Union[Nested, _Mapping]]] = ..., doubted_users: _Optional[_Iterable[int]] = ...) -> None: ...
-
-class Nested(_message.Message):
-    __slots__ = ("txn", "superior")
-    TXN_FIELD_NUMBER: _ClassVar[int]
-    SUPERIOR_FIELD_NUMBER: _ClassVar[int]
-    txn: _txn_pb2.TxnId
-    superior: int
-    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., superior: _Optional[int] = ...) -> None: ...
+    def __init__(self, queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., active: _Optional[_Iterable[_Union[Active, _Mapping]]] = ..., tries: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ...) -> None: ...
 
 class Active(_message.Message):
     __slots__ = ("txn", "left_ms")
@@ -323,28 +300,20 @@ class TurnAway(_message.Message):
     def __init__(self, txns: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
 
 class Accusation(_message.Message):
-    __slots__ = ("steps", "cycle_length", "precedence", "detours", "links", "is_polled")
+    __slots__ = ("steps", "cycle_length", "precedence", "detours", "is_polled", "vouched_at_us")
     STEPS_FIELD_NUMBER: _ClassVar[int]
     CYCLE_LENGTH_FIELD_NUMBER: _ClassVar[int]
     PRECEDENCE_FIELD_NUMBER: _ClassVar[int]
     DETOURS_FIELD_NUMBER: _ClassVar[int]
-    LINKS_FIELD_NUMBER: _ClassVar[int]
     IS_POLLED_FIELD_NUMBER: _ClassVar[int]
+    VOUCHED_AT_US_FIELD_NUMBER: _ClassVar[int]
     steps: _containers.RepeatedCompositeFieldContainer[Step]
     cycle_length: int
     precedence: Precedence
     detours: _containers.RepeatedCompositeFieldContainer[Route]
-    links: _containers.RepeatedCompositeFieldContainer[Link]
     is_polled: bool
-    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ..., detours: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., is_polled: _Optional[bool] = ...) -> None: ...
-
-class Link(_message.Message):
-    __slots__ = ("caller", "callee")
-    CALLER_FIELD_NUMBER: _ClassVar[int]
-    CALLEE_FIELD_NUMBER: _ClassVar[int]
-    caller: int
-    callee: int
-    def __init__(self, caller: _Optional[int] = ..., callee: _Optional[int] = ...) -> None: ...
+    vouched_at_us: int
+    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ..., detours: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., is_polled: _Optional[bool] = ..., vouched_at_us: _Optional[int] = ...) -> None: ...
 
 class Step(_message.Message):
     __slots__ = ("waiter", "queue", "server", "key", "edges")
@@ -366,38 +335,46 @@ class Precedence(_message.Message):
     YOUNGEST_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     VICTIM_FIELD_NUMBER: _ClassVar[int]
-    look: Look
+    look: int
     youngest: bool
     age: int
     victim: _txn_pb2.TxnId
-    def __init__(self, look: _Optional[_Union[Look, str]] = ..., youngest: _Optional[bool] = ..., age: _Optional[int] = ..., victim: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+    def __init__(self, look: _Optional[int] = ..., youngest: _Optional[bool] = ..., age: _Optional[int] = ..., victim: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class AskActive(_message.Message):
-    __slots__ = ("question", "txn", "precedence")
+    __slots__ = ("question", "txn", "precedence", "others")
     QUESTION_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     PRECEDENCE_FIELD_NUMBER: _ClassVar[int]
+    OTHERS_FIELD_NUMBER: _ClassVar[int]
     question: int
     txn: _txn_pb2.TxnId
     precedence: Precedence
-    def __init__(self, question: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ...) -> None: ...
+    others: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
+    def __init__(self, question: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ..., others: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
 
 class AskStands(_message.Message):
-    __slots__ = ("question", "queue", "edges", "look")
+    __slots__ = ("question", "queue", "edges", "look", "queues")
     QUESTION_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
     EDGES_FIELD_NUMBER: _ClassVar[int]
     LOOK_FIELD_NUMBER: _ClassVar[int]
+    QUEUES_FIELD_NUMBER: _ClassVar[int]
     question: int
     queue: QueueId
     edges: _containers.RepeatedCompositeFieldContainer[Edge]
-    look: Look
-    def __init__(self, question: _Optional[int] = ..., queue: _Optional[_Union[QueueId, _Mapping]] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ..., look: _Optional[_Union[Look, str]] = ...) -> None: ...
+    look: int
+    queues: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, question: _Optional[int] = ..., queue: _Optional[_Union[QueueId, _Mapping]] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ..., look: _Optional[int] = ..., queues: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Testimony(_message.Message):
-    __slots__ = ("question", "yes")
+    __slots__ = ("question", "yes", "ended", "at_us")
     QUESTION_FIELD_NUMBER: _ClassVar[int]
     YES_FIELD_NUMBER: _ClassVar[int]
+    ENDED_FIELD_NUMBER: _ClassVar[int]
+    AT_US_FIELD_NUMBER: _ClassVar[int]
     question: int
     yes: bool
-    def __init__(self, question: _Optional[int] = ..., yes: _Optional[bool] = ...) -> None: ...
+    ended: _containers.RepeatedScalarFieldContainer[int]
+    at_us: int
+    def __init__(self, question: _Optional[int] = ..., yes: _Optional[bool] = ..., ended: _Optional[_Iterable[int]] = ..., at_us: _Optional[int] = ...) -> None: ...

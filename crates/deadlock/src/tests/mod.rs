@@ -1,5 +1,7 @@
 //! What one host's detector spends on reports and questions, whatever their number and their ids.
 
+mod knots;
+
 use std::{
     cell::Cell,
     collections::{BTreeMap, VecDeque},
@@ -8,8 +10,8 @@ use std::{
 };
 
 use amalgam_wire::deadlock::{
-    Active, AskNeighbours, AskWaits, Change, Close, Neighbours, Open, Queue, QueueId, Rank,
-    Standing, Waits, change,
+    Active, AskActive, AskNeighbours, AskStands, Change, Close, Neighbours, Open, Queue, QueueId,
+    Rank, Standing, Testimony, Waits, change,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -108,7 +110,7 @@ fn report(detector: &mut Detector, now: Time, changes: impl Iterator<Item = (u64
 
 /// The neighbours that it names after so long, and how many transactions it looks at for that.
 fn neighbours(detector: &mut Detector, ms: u64, crowd: &Crowd) -> (Vec<HostId>, usize) {
-    let ask = AskNeighbours { rank: Rank::default(), tries: ms as u32 };
+    let ask = AskNeighbours { rank: Rank::default(), tries: ms as u32, entries_max: None };
     let now = START + Duration::from_millis(ms);
     let answer = detector.sweeps.neighbours(now, ask, &detector.queues, crowd);
     assert_eq!(answer.tries, ask.tries);
