@@ -4,20 +4,16 @@ use std::{collections::BTreeMap, ops::Range};
 
 use amalgam_wire::{Lsn, record::Data};
 
+use super::slots::{Slot, Slots};
 use crate::{ledger::Ledger, log::Location};
 
 /// At least what a record takes on disk besides its data and its server's name.
 const OVERHEAD_BYTES: u64 = 52;
 
-struct Slot {
-    location: Location,
-    data_bytes: u32,
-}
-
 /// The records that the ledger needs, but for its [gaps](super::gaps).
 #[derive(Default)]
 pub struct Index {
-    streams: BTreeMap<String, BTreeMap<Lsn, Slot>>,
+    streams: BTreeMap<String, Slots>,
     live_bytes: u64,
 }
 
@@ -43,7 +39,7 @@ impl Index {
     }
 
     pub fn contains(&self, data: &Data) -> bool {
-        self.streams.get(&data.server).is_some_and(|slots| slots.contains_key(&data.lsn))
+        self.streams.get(&data.server).is_some_and(|slots| slots.contains(data.lsn))
     }
 
     pub fn insert(&mut self, data: &Data, location: Location) {
@@ -53,7 +49,7 @@ impl Index {
     /// Where both have a record, the later index's place counts.
     pub fn extend(&mut self, later: Self) {
         for (server, slots) in later.streams {
-            slots.into_iter().for_each(|(lsn, slot)| self.put(&server, lsn, slot));
+            slots.range(0..Lsn::MAX).for_each(|(lsn, slot)| self.put(&server, lsn, slot));
         }
     }
 
@@ -69,17 +65,15 @@ impl Index {
     }
 
     pub fn drop_below(&mut self, server: &str, tail: Lsn) {
-        let Some(slots) = self.streams.get_mut(server) else { return };
-        let kept = slots.split_off(&tail);
-        let dropped = std::mem::replace(slots, kept);
-        self.live_bytes -= dropped.values().map(|slot| slot.cost(server)).sum::<u64>();
+        if let Some(slots) = self.streams.get_mut(server) {
+            self.live_bytes -= remove_if(server, slots, 0..tail, |_| true);
+        }
     }
 
     /// Forgets the records that lie before this place.
     pub fn drop_before(&mut self, place: Location) {
         for (server, slots) in &mut self.streams {
-            let dropped = slots.extract_if(.., |_, slot| slot.location < place);
-            self.live_bytes -= dropped.map(|(_, slot)| slot.cost(server)).sum::<u64>();
+            self.live_bytes -= remove_if(server, slots, 0..Lsn::MAX, |it| it < place);
         }
     }
 
@@ -89,14 +83,13 @@ impl Index {
             let terms = ledger.stream(server).into_iter().flat_map(|it| &it.terms);
             let last = terms.filter(|&(_, &it)| it <= term).map(|(&lsn, _)| lsn).max();
             let first = last.map_or(0, |lsn| lsn.saturating_add(1));
-            let dropped = slots.extract_if(first.., |_, slot| slot.location < place);
-            self.live_bytes -= dropped.map(|(_, slot)| slot.cost(server)).sum::<u64>();
+            self.live_bytes -= remove_if(server, slots, first..Lsn::MAX, |it| it < place);
         }
     }
 
     /// Those of these records that are here.
     pub fn find(&self, server: &str, lsns: Range<Lsn>) -> impl Iterator<Item = (Lsn, Location)> {
-        self.slots(server, lsns).map(|(&lsn, slot)| (lsn, slot.location))
+        self.slots(server, lsns).map(|(lsn, slot)| (lsn, slot.location))
     }
 
     /// These records, up to the first that is not here.
@@ -109,8 +102,23 @@ impl Index {
         self.slots(server, lsns).map(|(_, slot)| u64::from(slot.data_bytes)).sum()
     }
 
-    fn slots(&self, server: &str, lsns: Range<Lsn>) -> impl Iterator<Item = (&Lsn, &Slot)> {
-        let slots = self.streams.get(server).filter(|_| !lsns.is_empty());
-        slots.map(|slots| slots.range(lsns)).into_iter().flatten()
+    fn slots(&self, server: &str, lsns: Range<Lsn>) -> impl Iterator<Item = (Lsn, Slot)> {
+        self.streams.get(server).map(|slots| slots.range(lsns)).into_iter().flatten()
     }
+}
+
+/// Gives the cost of those that it has removed.
+fn remove_if(
+    server: &str,
+    slots: &mut Slots,
+    lsns: Range<Lsn>,
+    goes: impl Fn(Location) -> bool,
+) -> u64 {
+    let mut bytes = 0;
+    slots.remove_if(lsns, |slot| {
+        let goes = goes(slot.location);
+        bytes += if goes { slot.cost(server) } else { 0 };
+        goes
+    });
+    bytes
 }

@@ -11,6 +11,7 @@ pub mod pin;
 mod recovery;
 pub mod rescue;
 mod salvage;
+mod slots;
 mod spares;
 #[cfg(test)]
 mod tests;
