@@ -50,7 +50,7 @@ This writes each record once more for each standby, to all of that host's replic
 We first named the copy by its number. But a change of the standbys raises the number, and would have made each of them start again. The mark is now the source's host, its log's generation and its stream's shift.
 
 The standby's store also replays those records ahead of time, from *previews* (`servers/previews.rs`). It starts again whenever the tail moves, so it replays exactly what an ordinary start would, and recovery needed no new rule.
-The price is that a failover within a few seconds of a checkpoint's end finds the replay unfinished. A custom server gets no previews from the SDK, and replays everything when it takes over.
+The price was that a failover within a few seconds of a checkpoint's end found the replay unfinished, so a store now [goes on instead](large-stores.md). A custom server gets no previews from the SDK, and replays everything when it takes over.
 
 A standby at first stopped following only two segments short of a full disk, where its host's own stores have long been refused their redo. Now it leaves room for their checkpoints, or drops its records. A claim whose copy would not fit writes none of it.
 

@@ -16,6 +16,7 @@ The records of a checkpoint that was cut short stay in the log until a later one
 ## The fix
 Both stores resume it. A checkpoint's first chunk names its base. If recovery finds a base that the tail has not reached, it notes the keys that no chunk and no committed redo has held since. A commit strikes its keys
 off that list. The next checkpoint copies what is left of it, and moves the tail to the old base. So any number of crashes cost the room of one copy.
+That list has since become [the last key that was copied](restart-needs-much-more-memory.md).
 
 The daemon asked for no checkpoint with less than 1 MiB left, though a resumed one may need less. It now holds back only from a server that it has closed for going over the present limit.
 

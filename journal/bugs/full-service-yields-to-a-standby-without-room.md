@@ -1,8 +1,5 @@
 ---
-state: open
-kind: delay
-note: >
-  Its reads stop for about 1.5 s each time.
+state: fixed
 ---
 # A service whose disk is full is restarted at doubling intervals for a standby that has no room either
 
@@ -15,11 +12,10 @@ All disks were equally small. A store of 77 MB grew until its writes were refuse
 A standby claims from a host that says it cannot serve, even if it already knows that the service does not fit. That used to take a disk that was wholly full.
 
 ## The fix
-None. The other fix stays, since without it writes are refused for good although a standby has room.
-Left to try: a standby that lacks room does not claim from a host that still answers that it has the service.
+A standby that lacks room does not claim from a host that still answers that it has the service. It goes on asking for the service's size, so it claims as soon as that fits.
 
 ## What it costs
-Nothing was changed.
+Nothing: that claim could only fail.
 
 ## Tests
-`a_service_whose_disk_stays_full_is_not_closed_for_standbys_without_room` is expected to fail.
+`a_service_whose_disk_stays_full_is_not_closed_for_standbys_without_room`.

@@ -17,6 +17,7 @@ A standby opens only once all records are in its own log.
 ## The fix
 Following, and wider windows of pages, [were built](../moving-records.md), and bring the usual case to 0.1 s. They cannot help a standby that has only just started: 1 GB takes 8 s on a link of 1 Gbit/s, and a store needs all its records before it answers.
 Holding commits back until the standbys have them would bound the rest, but then the slowest standby would set the service's pace. That was not built.
+So this is a limit of capacity: the records are not on that host, and no rule about claims brings them sooner. A standby [no longer falls behind](../large-stores.md) through a checkpoint or a restart of its daemon.
 
 In the same benchmark, one transaction used up its 17 tries in one of twelve planned moves. That has not been traced, and has no test.
 

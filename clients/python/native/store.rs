@@ -56,6 +56,11 @@ impl Store {
         Self { machine, incoming, outbox, unanswered, has_voted_volatile }
     }
 
+    fn follow(&mut self, mut earlier: PyRefMut<Self>) {
+        let own = std::mem::replace(&mut self.machine, Machine::new("", Durability::Volatile));
+        self.machine = own.following(&mut earlier.machine);
+    }
+
     fn is_serving(&self) -> bool {
         self.machine.is_serving()
     }

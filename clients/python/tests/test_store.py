@@ -149,3 +149,24 @@ async def test_a_large_value_comes_back_whole_and_in_slices(cluster: Cluster) ->
         await once_async(host, 2, "films", "write")
         await asyncio.to_thread(cluster.restart_daemon, 2)
         await once_async(host, 2, "films", "read")
+
+
+@pytest.mark.anyio
+async def test_a_living_store_replays_only_its_last_records_when_its_daemon_comes_back(
+    cluster: Cluster,
+) -> None:
+    async def rows(access: store.Access, request: bytes) -> bytes:
+        if request.startswith(b"row"):
+            await access.put(request, bytes(20_000))
+            await access.add("count", 1)
+        return await access.get("count") or b""
+
+    async with AsyncHost(cluster.socket(0), timeout=60) as host, storing(cluster, 2, "rows", rows):
+        for row in range(200):
+            await once_async(host, 2, "rows", f"row {row}")
+        await asyncio.to_thread(cluster.await_idle)
+        await asyncio.to_thread(cluster.restart_daemon, 2)
+        assert await once_async(host, 2, "rows", "count") == "200"
+        counters = (await asyncio.to_thread(cluster.status, 2)).counters
+        assert counters["bookmarks_found"] == 1
+        assert counters["records_scanned"] < 50

@@ -3,6 +3,7 @@
 //! `cargo bench --bench bulk` needs 15 GB under TMPDIR, which should be a real disk. With `-- backups` it measures
 //! a backup and a restore instead, and needs 6 GB. The backup goes under BACKUP_DIR, or else TMPDIR.
 //! With `-- failovers` it measures how long a service is away when a standby takes it over, and needs 20 GB.
+//! With `-- restarts` it restarts a store's daemon, and its process without and with a standby. That needs 25 GB.
 
 use std::{
     path::Path,
@@ -62,6 +63,11 @@ async fn main() -> Result<()> {
                 failovers(rows, row_bytes).await?;
             }
         }
+    } else if is_given("--bench") && is_given("restarts") {
+        if !is_given("narrow") {
+            restarts(ROWS / 100).await?;
+        }
+        restarts(ROWS).await?;
     } else if is_given("--bench") && is_given("backups") {
         backups().await?;
     } else if is_given("--bench") {
@@ -138,7 +144,7 @@ async fn small_rows() -> Result<()> {
         anyhow::Ok(runtime.block_on(store::serve(socket, "rows", Durability::Recoverable, rows))?)
     });
     while !bench.cluster.status(LADEN)?.servers.contains(&"rows".into()) {}
-    bench.measure("filling", LADEN, bench.fill(ROWS, ROW_BYTES)).await?;
+    bench.measure("filling", LADEN, bench.fill(ROWS, ROW_BYTES, 1)).await?;
     bench.crash_and_wipe("rows", &(ROWS - 1).to_string()).await
 }
 
@@ -146,33 +152,12 @@ async fn small_rows() -> Result<()> {
 async fn failovers(rows: u32, row_bytes: usize) -> Result<()> {
     println!("{rows} rows of {row_bytes} bytes");
     let bench = Bench::start(Some(1 << 40)).await?;
-    let serve = |host| {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.env(SERVE_AT, bench.cluster.socket(host)).kill_on_drop(true).spawn()
-    };
-    let service = async |line: &str| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_amalgam"));
-        command.arg("service").args(line.split(' ')).arg("--dir").arg(bench.cluster.directory());
-        ensure!(command.output().await?.status.success(), "`service {line}` has failed");
-        Ok(())
-    };
-    let read = async || {
-        let call = |mut txn: amalgam::Caller| async move {
-            txn.call_service("table", (rows - 1).to_string()).await
-        };
-        // Without a pause that grows, which would be in the figure.
-        let impatient = bench.host.clone().with_patience(Duration::ZERO);
-        loop {
-            match impatient.transact(call).await {
-                Ok(row) if row.is_empty() => anyhow::bail!("the data is gone"),
-                Ok(_) => return Ok(()),
-                Err(_) => sleep(SMALL_GAP).await,
-            }
-        }
-    };
+    let serve = |host| bench.serve_rows(host);
+    let service = async |line: &str| bench.service(line).await;
+    let read = async || bench.read_row(rows - 1).await;
     let mut process = serve(LADEN)?;
     while !bench.cluster.status(LADEN)?.servers.contains(&"rows".into()) {}
-    bench.fill(rows, row_bytes).await?;
+    bench.fill(rows, row_bytes, 1).await?;
     service("add table --is rows@0 --standby 2,3").await?;
     // Standbys claim nothing that has only just been named.
     idle(2).await?;
@@ -195,6 +180,47 @@ async fn failovers(rows: u32, row_bytes: usize) -> Result<()> {
     bench.wait_until_quiet(LADEN, "previews").await?;
     let planned = async { service("move table --to 0").await.and(read().await) };
     bench.measure("planned", LADEN, planned).await
+}
+
+/// Each time is from a kill until a read returns.
+async fn restarts(rows: u32) -> Result<()> {
+    println!("{rows} rows of {ROW_BYTES} bytes");
+    let bench = Bench::start(Some(1 << 40)).await?;
+    let mut process = bench.serve_rows(LADEN)?;
+    while !bench.cluster.status(LADEN)?.servers.contains(&"rows".into()) {}
+    let start = Instant::now();
+    bench.fill(rows, ROW_BYTES, 8).await?;
+    println!("  filling                     {:.2?}", start.elapsed());
+    bench.service("add table --is rows@0").await?;
+    idle(2).await?;
+
+    let start = Instant::now();
+    bench.cluster.heal(bench.cluster.apply(Fault::KillManager, &[LADEN])?)?;
+    bench.read_row(rows - 1).await?;
+    println!("  its daemon                  {:.2?}", start.elapsed());
+
+    let mut _standby = None;
+    for name in ["its process", "its process, with a standby"] {
+        if name.ends_with("standby") {
+            bench.service("add table --is rows@0 --standby 2").await?;
+            _standby = Some(bench.serve_rows(2)?);
+            bench.wait_until_quiet(2, "previews").await?;
+        }
+        let (running, start) = (memory_mb(&process, "VmRSS:")?, Instant::now());
+        process.start_kill()?;
+        sleep(Duration::from_millis(100)).await;
+        process = bench.serve_rows(LADEN)?;
+        bench.read_row(rows - 1).await?;
+        let (time, peak) = (start.elapsed(), memory_mb(&process, "VmHWM:")?);
+        println!("  {name:27} {time:.2?}; it ran in {running} MB, and starts in {peak}");
+    }
+    Ok(())
+}
+
+fn memory_mb(process: &Child, field: &str) -> Result<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", process.id().unwrap_or(0)))?;
+    let mut words = status.split_whitespace().skip_while(|&it| it != field);
+    Ok(words.nth(1).unwrap_or_default().parse::<u64>()? * 1024 / 1_000_000)
 }
 
 /// `FIRST BYTES` writes a run of rows, scattered over the keys. `ROW` reads one.
@@ -228,14 +254,46 @@ impl Bench {
         })
     }
 
-    async fn fill(&self, rows: u32, row_bytes: usize) -> Result<()> {
-        for first in (0..rows).step_by(ROWS_PER_CALL as usize) {
-            let fill = |mut txn: amalgam::Caller| async move {
-                txn.call(LADEN, "rows", format!("{first} {row_bytes}")).await
-            };
-            self.host.transact(fill).await?;
-        }
+    fn serve_rows(&self, host: HostId) -> std::io::Result<Child> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.env(SERVE_AT, self.cluster.socket(host)).kill_on_drop(true).spawn()
+    }
+
+    async fn service(&self, line: &str) -> Result<()> {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_amalgam"));
+        command.arg("service").args(line.split(' ')).arg("--dir").arg(self.cluster.directory());
+        ensure!(command.output().await?.status.success(), "`service {line}` has failed");
         Ok(())
+    }
+
+    /// Returns once the service `table` has answered with this row.
+    async fn read_row(&self, row: u32) -> Result<()> {
+        let call = |mut txn: amalgam::Caller| async move {
+            txn.call_service("table", row.to_string()).await
+        };
+        // Without a pause that grows, which would be in the figure.
+        let impatient = self.host.clone().with_patience(Duration::ZERO);
+        loop {
+            match impatient.transact(call).await {
+                Ok(row) if row.is_empty() => anyhow::bail!("the data is gone"),
+                Ok(_) => return Ok(()),
+                Err(_) => sleep(SMALL_GAP).await,
+            }
+        }
+    }
+
+    async fn fill(&self, rows: u32, row_bytes: usize, writers: u32) -> Result<()> {
+        let fill_share = async |share: u32| {
+            let firsts = (0..rows).step_by(ROWS_PER_CALL as usize).skip(share as usize);
+            for first in firsts.step_by(writers as usize) {
+                let fill = |mut txn: amalgam::Caller| async move {
+                    txn.call(LADEN, "rows", format!("{first} {row_bytes}")).await
+                };
+                self.host.transact(fill).await?;
+            }
+            Ok(())
+        };
+        try_join_all((0..writers).map(fill_share)).await.map(drop)
     }
 
     async fn upload_files(&self) -> Result<()> {

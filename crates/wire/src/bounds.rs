@@ -44,9 +44,16 @@ impl Request {
                 check(call.tag, NAME, call.service.len(), NAME_BYTES_MAX)?;
                 check(call.tag, "a call", call.payload.len(), PAYLOAD_BYTES_MAX)?;
             }
-            Self::Attach(Attach { tag, name, .. })
-            | Self::Seize(Seize { tag, name })
-            | Self::Follow(Follow { tag, name, .. }) => {
+            Self::Attach(Attach { tag, name, bookmark, .. }) => {
+                check(*tag, NAME, name.len(), NAME_BYTES_MAX)?;
+                check(
+                    *tag,
+                    "a bookmark",
+                    bookmark.as_ref().map_or(0, |it| it.len()),
+                    TOKEN_BYTES_MAX,
+                )?;
+            }
+            Self::Seize(Seize { tag, name }) | Self::Follow(Follow { tag, name, .. }) => {
                 check(*tag, NAME, name.len(), NAME_BYTES_MAX)?;
             }
             Self::AskFirstHost(it) => check(it.tag, NAME, it.service.len(), NAME_BYTES_MAX)?,

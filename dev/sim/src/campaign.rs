@@ -22,6 +22,7 @@ pub const RARE_PATHS: &[&str] = &[
     "backfills",
     "batches_proposed_again",
     "begins_delayed",
+    "bookmarks_found",
     "branches_lost_before_vote",
     "branches_lost_between_calls",
     "bulk_held_back",

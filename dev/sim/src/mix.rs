@@ -86,6 +86,8 @@ pub struct Workload {
     pub has_last_calls: bool,
     /// Owners send most of their scripts as plans.
     pub has_plans: bool,
+    /// How often a store asks for a bookmark, unless that is as rarely as by default.
+    pub bookmark_bytes: Option<usize>,
 }
 
 /// What goes wrong.
@@ -319,6 +321,7 @@ impl Workload {
             interludes: dice.sometimes(400),
             has_last_calls: false,
             has_plans: false,
+            bookmark_bytes: None,
         }
     }
 }

@@ -139,6 +139,8 @@ fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     mix.config.disks_are_never_restored = !is_untuned && (seed % 4 == 3) != (seed & TWIN != 0);
     mix.workload.has_last_calls = seed & LAST_CALLS != 0;
     mix.workload.has_plans = seed & PLANS != 0;
+    // Their forces leave less for a power loss to take, so most runs have few.
+    mix.workload.bookmark_bytes = [None, Some(200), None, Some(2000), None][(seed % 5) as usize];
     (mix, dice)
 }
 

@@ -65,6 +65,9 @@ class Store(_Machine):
 
     has_voted_volatile: bool
     def __init__(self, name: str, recoverable: bool, coordinator_log: bool, host: int) -> None: ...
+    def follow(self, earlier: Store) -> None:
+        """Takes what the same store has kept from a connection that has ended."""
+
     def is_serving(self) -> bool: ...
     def feed(
         self, data: bytes

@@ -1,4 +1,4 @@
-//! A value of 100 MB on a running cluster.
+//! Large values and large stores on a running cluster.
 
 use amalgam::{
     Bytes, Caller, PAYLOAD_BYTES_MAX, Result,
@@ -49,4 +49,36 @@ async fn a_streamed_value_survives_a_crash_and_an_aborted_append_leaves_no_trace
         Ok(())
     };
     host.transact(download).await.unwrap();
+}
+
+/// `+` adds one to a counter, and anything else reads it.
+async fn tally(mut txn: Access, request: Bytes) -> Result<Bytes> {
+    if request == "+" {
+        txn.put("ballast", vec![7; 10_000]).await?;
+        txn.add("count", 1, ..).await?;
+    } else if request.starts_with(b"fill") {
+        txn.put(&request, vec![7; 300_000]).await?;
+    }
+    Ok(txn.get("count").await?.unwrap_or_default())
+}
+
+#[tokio::test]
+async fn a_living_store_replays_only_its_last_records_when_its_daemon_comes_back() {
+    let fleet = Fleet::start_with(4, &[], |it| it.settings.checkpoint_bytes = Some(1 << 40)).await;
+    tokio::spawn(store::serve(fleet.cluster.socket(1), "tally", Durability::Recoverable, tally));
+    fleet.wait_for_server(1, "tally").await;
+    for (round, fault) in (1..).zip([Fault::Kill, Fault::Wipe, Fault::Kill]) {
+        for _ in 0..100 {
+            fleet.call(1, "tally", "+").await;
+        }
+        // Each of these waits for a force.
+        fleet.call(1, "tally", "fill").await;
+        fleet.call(1, "tally", "fill").await;
+        fleet.bounce(fault, &[1]);
+        fleet.wait_for_server(1, "tally").await;
+        assert_eq!(fleet.call(1, "tally", "?").await, (round * 100).to_string());
+        let counters = fleet.cluster.status(1).unwrap().counters;
+        let scanned = counters.get("records_scanned").copied().unwrap_or(0);
+        assert!(scanned < 50, "it has replayed {scanned} records");
+    }
 }

@@ -16,7 +16,7 @@ use super::{
     Epoch, Origin, Transfers, Want,
     handover::{Handover, Progress},
     is_member,
-    policy::{self, PLAN_TIME_MAX, Policy},
+    policy::{self, PLAN_TIME_MAX, Policy, Readiness},
     service_of, transfer,
 };
 use crate::{
@@ -30,6 +30,9 @@ use crate::{
 /// A group that has not answered is asked again after a quarter of the time so far, within these bounds.
 const ASK_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const ASK_INTERVAL_MAX: Duration = Duration::from_millis(200);
+
+/// The protocol from which a copy names the limit of its host's log.
+const LIMITS_SINCE: u32 = 12;
 
 const OPENS_EMPTY: &str = "the service's newest copy was lost with a log; `amalgam service move \
                            --accept-data-loss` opens it empty";
@@ -65,6 +68,8 @@ enum Role {
 struct Claim {
     epoch: Epoch,
     is_planned: bool,
+    /// See [`Policy::outruns_owner`].
+    is_caught_up: bool,
     /// The term and the copy of each group that has answered, this host's among them.
     answers: BTreeMap<HostId, (u64, Option<ServiceCopy>)>,
     /// The groups that were asked last.
@@ -74,6 +79,11 @@ struct Claim {
 }
 
 impl Claim {
+    /// Whether the service has a host that would go on without this claim.
+    fn is_optional(&self) -> bool {
+        self.is_planned || self.is_caught_up
+    }
+
     /// The copy with the highest number so far, its host and that host's term.
     fn newest(&self) -> Option<(&ServiceCopy, HostId, u64)> {
         let copies =
@@ -193,6 +203,7 @@ impl Candidate {
             Role::Asking(Claim {
                 epoch,
                 is_planned,
+                is_caught_up: self.policy.outruns_owner(),
                 answers,
                 asked: Vec::new(),
                 since: cx.now,
@@ -229,11 +240,13 @@ impl Candidate {
         self.enter(cx, Role::Standby);
     }
 
-    pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager) {
+    pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager, transfers: &Transfers) {
         let is_stopping = txns.intake() == Intake::Nothing;
         self.stranded.retain(|&txn| txns.table().has_joined(txn, self.id));
         self.setback = self.setback.filter(|_| self.policy.owner().is_none());
         self.policy.note_process(cx.now, cx.servers[self.id].is_held(), is_stopping);
+        self.policy.note_unready(cx.now, self.serves() && cx.servers[self.id].ready().is_none());
+        self.policy.readiness = self.readiness(cx, transfers);
         self.policy.watchdog.look(cx, txns.table(), self.id);
         // As at the naming, a founder opens even without a process, so that a standby can take over.
         let has_consent =
@@ -258,6 +271,27 @@ impl Candidate {
             }
             _ => {}
         }
+    }
+
+    fn readiness(&self, cx: &Context, transfers: &Transfers) -> Readiness {
+        let has_replayed_all = || {
+            let stream = cx.replicas.own_ledger().stream(&self.server);
+            stream.is_some_and(|it| it.tail < it.next && cx.servers[self.id].previewed == it.next)
+        };
+        if transfers.lacks_room(&self.server) {
+            Readiness::NoRoom
+        } else if transfers.has_caught_up(cx, &self.server) && has_replayed_all() {
+            Readiness::CaughtUp
+        } else {
+            Readiness::Behind
+        }
+    }
+
+    /// Whether it would give way to a standby that has caught up.
+    fn is_replaying(&self, cx: &Context) -> bool {
+        self.policy.has_waited_for_start(cx.now)
+            && cx.servers[self.id].has_started()
+            && self.stranded.is_empty()
     }
 
     /// Asks the groups that have yet to answer, or goes on if none is needed.
@@ -312,11 +346,11 @@ impl Candidate {
                 Some(service) if !is_member(cx, service.first) => self.begin_empty(cx, epoch, 0),
                 _ => self.give_up(cx),
             };
-        } else if claim.is_planned && waited > PLAN_TIME_MAX {
+        } else if claim.is_optional() && waited > PLAN_TIME_MAX {
             return self.give_up(cx);
         }
         // The owner goes on serving until nothing else can hold the move up.
-        if claim.is_planned
+        if claim.is_optional()
             && let Some(owner) = self.policy.owner().filter(|it| {
                 it.candidates.iter().any(|host| *host != it.host && groups.contains(host))
             })
@@ -326,10 +360,20 @@ impl Candidate {
         let (claimer, (term, yields), is_planned) = (cx.config.host, claim.epoch, claim.is_planned);
         let (number, hosts) =
             (cx.replicas.own_ledger().copy_number(&self.server), cx.config.placement.hosts());
+        let is_caught_up = claim.is_caught_up.then_some(true);
         claim.asked = groups.into_iter().filter(|&it| it < hosts).collect();
         for &group in &claim.asked {
             let server = self.server.clone();
-            let claim = ClaimService { server, claimer, term, yields, group, number, is_planned };
+            let claim = ClaimService {
+                server,
+                claimer,
+                term,
+                yields,
+                group,
+                number,
+                is_planned,
+                is_caught_up,
+            };
             let widely = waited >= ASK_INTERVAL_MIN || cx.peers.is_down(cx.now, group);
             for member in cx.who_answers_for(group, widely) {
                 cx.send(member, claim.clone());
@@ -370,8 +414,11 @@ impl Candidate {
             self.give_up(cx);
         } else {
             tracing::info!(server = self.server, from = origin.host, "taking a service over");
-            let number = copy.number.saturating_add(1);
-            self.enter(cx, Role::Importing(origin, ServiceCopy { number, ..copy }));
+            if let Some(limit) = copy.log_bytes_max {
+                cx.servers.log_bytes_max_elsewhere.insert(self.server.clone(), limit);
+            }
+            let (number, log_bytes_max) = (copy.number.saturating_add(1), own_limit(cx));
+            self.enter(cx, Role::Importing(origin, ServiceCopy { number, log_bytes_max, ..copy }));
         }
     }
 
@@ -398,8 +445,7 @@ impl Candidate {
         ]);
         let (number, first, candidates) =
             (first_number(&service, number), service.first, service.candidates);
-        let force =
-            self.adopt(cx, epoch, ServiceCopy { number, first, candidates, is_whole: true });
+        let force = self.adopt(cx, epoch, own_copy(cx, number, first, candidates));
         self.enter(cx, Role::Adopting(epoch, force));
     }
 
@@ -454,9 +500,11 @@ impl Candidate {
         let own = Some(cx.config.host).filter(|it| !service.candidates.contains(it));
         let candidates = Vec::from_iter(service.candidates.iter().copied().chain(own));
         let old = cx.replicas.own_ledger().copy(&self.server);
-        let is_due = epoch == self.epoch(cx) && old.is_none_or(|it| it.candidates != candidates);
+        let differs =
+            |it: &ServiceCopy| it.candidates != candidates || it.log_bytes_max != own_limit(cx);
+        let is_due = epoch == self.epoch(cx) && old.is_none_or(differs);
         let number = old.map_or(first_number(service, 0), |it| it.number.saturating_add(1));
-        let copy = ServiceCopy { number, first: service.first, candidates, is_whole: true };
+        let copy = own_copy(cx, number, service.first, candidates);
         is_due.then(|| self.adopt(cx, epoch, copy))
     }
 
@@ -477,6 +525,7 @@ impl Candidate {
             Role::Asking(claim) => policy::goes_first(cx, claim.is_planned, rival),
             // The host of the newest copy needs no import.
             Role::Importing(origin, _) => !rival.is_planned && rival.claimer != origin.host,
+            Role::Serving(..) if rival.is_caught_up() && self.is_replaying(cx) => false,
             Role::Adopting(..) | Role::Serving(..) => {
                 !rival.is_planned || !self.stranded.is_empty()
             }
@@ -530,6 +579,7 @@ impl Candidate {
             copy,
             start_ms,
             log_bytes_max: cx.servers.log_bytes_max,
+            is_replaying: self.is_replaying(cx).then_some(true),
         }
     }
 
@@ -590,6 +640,15 @@ impl Candidate {
             _ => None,
         }
     }
+}
+
+fn own_copy(cx: &Context, number: u64, first: HostId, candidates: Vec<HostId>) -> ServiceCopy {
+    ServiceCopy { number, first, candidates, is_whole: true, log_bytes_max: own_limit(cx) }
+}
+
+/// A copy names it, so that a standby with a lower one knows so even if it has never heard from this host.
+fn own_limit(cx: &Context) -> Option<u64> {
+    cx.servers.log_bytes_max.filter(|_| cx.config.placement.protocol() >= LIMITS_SINCE)
 }
 
 /// Whether the last resort has founded the log of one of its hosts anew, since the operator last accepted a loss. Such

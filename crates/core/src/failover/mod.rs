@@ -99,6 +99,11 @@ impl Failover {
         }
     }
 
+    /// The limit of this host's log may have changed, and its copies name that.
+    pub fn handle_log_limit(&mut self) {
+        self.candidates.values_mut().for_each(Candidate::handle_map);
+    }
+
     /// Keeps a server that has no data from getting any, while the decree is on its way.
     pub fn reserve(&mut self, cx: &mut Context, server: &str) {
         if !self.candidates.contains_key(server) {
@@ -184,9 +189,9 @@ impl Failover {
         self.candidates.values().filter_map(|it| it.state(cx, transfers)).collect()
     }
 
-    pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager) {
+    pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager, transfers: &Transfers) {
         for candidate in self.candidates.values_mut() {
-            candidate.flush(cx, txns);
+            candidate.flush(cx, txns, transfers);
         }
         self.answers.flush(cx, txns.table(), &mut self.candidates);
     }

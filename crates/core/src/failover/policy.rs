@@ -14,6 +14,19 @@ use crate::{Time, context::Context, replica::Standing};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A planned move that waits for so long is given up, or it might happen hours after the operator has left.
 pub(super) const PLAN_TIME_MAX: Duration = Duration::from_secs(5);
+/// A start that ends sooner than this costs less than a failover, after which every standby copies the service anew.
+const REPLAY_PATIENCE: Duration = Duration::from_millis(250);
+
+/// How well a standby could take over, as far as it has followed the service.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Readiness {
+    /// The service does not fit into its log.
+    NoRoom,
+    #[default]
+    Behind,
+    /// Its process has replayed all that the serving host had decided when it was last asked.
+    CaughtUp,
+}
 
 /// The host that last said that it serves.
 pub(super) struct Owner {
@@ -21,6 +34,7 @@ pub(super) struct Owner {
     /// Those of its copy.
     pub number: Option<u64>,
     pub candidates: Vec<HostId>,
+    is_replaying: bool,
 }
 
 #[derive(Default)]
@@ -28,6 +42,8 @@ pub(super) struct Policy {
     owner: Option<Owner>,
     /// A standby claims then, unless it hears again that another host serves or is about to.
     claim_at: Time,
+    /// Until then, after a claim that has failed, a slow start elsewhere is no reason for another.
+    backs_off_until: Time,
     /// How much later than that it claims, so that the standbys before it on the list go first.
     deference: Duration,
     /// The number of the last copy that this host gave up because it could not serve.
@@ -40,7 +56,10 @@ pub(super) struct Policy {
     poll_at: Option<Time>,
     /// Since when no process has held the server's name.
     vacant_since: Option<Time>,
+    /// Since when this host has had the service, and no process that takes calls.
+    unready_since: Option<Time>,
     is_stopping: bool,
+    pub readiness: Readiness,
     pub watchdog: Watchdog,
 }
 
@@ -87,9 +106,14 @@ impl Policy {
     /// This host's claim has failed by itself. The hosts that yielded to it get their turn before it tries again.
     pub fn back_off(&mut self, now: Time, patience: Duration) {
         self.claim_at = now + 2 * patience;
+        self.backs_off_until = self.claim_at;
         // This turn's poll is over, and nothing else may wake an idle host.
         self.poll_at = Some(now + POLL_INTERVAL);
         self.end_plan();
+    }
+
+    fn is_backing_off(&self, now: Time) -> bool {
+        now < self.backs_off_until
     }
 
     pub fn note_gone(&mut self, now: Time, host: HostId) {
@@ -104,13 +128,30 @@ impl Policy {
         self.is_stopping = is_stopping;
     }
 
+    pub fn note_unready(&mut self, now: Time, is_unready: bool) {
+        self.unready_since = self.unready_since.or(Some(now)).filter(|_| is_unready);
+    }
+
+    /// Whether callers have waited so long for a process that a standby which has caught up should take over.
+    pub fn has_waited_for_start(&self, now: Time) -> bool {
+        self.unready_since.is_some_and(|it| now.since(it) >= REPLAY_PATIENCE)
+    }
+
+    /// Whether this standby would serve sooner than the host that has the service.
+    pub fn outruns_owner(&self) -> bool {
+        self.readiness == Readiness::CaughtUp && self.owner().is_some_and(|it| it.is_replaying)
+    }
+
     pub fn handle_role(&mut self, cx: &Context, host: HostId, answer: &RoleAnswer) {
         self.heard.insert(host);
         if let Some(ms) = answer.start_ms.filter(|_| answer.copy.is_some()) {
             self.watchdog.start_time = Duration::from_millis(ms.into());
         }
+        // A claim without room would only close the service for a while.
+        let stays =
+            answer.is_active || answer.copy.is_some() && self.readiness == Readiness::NoRoom;
         match &answer.copy {
-            Some(_) if !answer.is_active => return self.note_gone(cx.now, host),
+            Some(_) if !stays => return self.note_gone(cx.now, host),
             Some(copy) => {
                 let (number, candidates) = (Some(copy.number), copy.candidates.clone());
                 let is_rival = |it: &&HostId| **it != host && self.heard.contains(it);
@@ -124,11 +165,15 @@ impl Policy {
                 }
                 // Their polls are out of step by up to one interval.
                 self.deference = 2 * poll_interval(cx) * place as u32;
-                self.owner = Some(Owner { host, number, candidates });
+                let is_replaying = answer.is_replaying();
+                self.owner = Some(Owner { host, number, candidates, is_replaying });
+                if self.outruns_owner() && !self.is_backing_off(cx.now) {
+                    return self.claim_at = self.claim_at.min(cx.now);
+                }
             }
             None => {}
         }
-        if answer.is_active {
+        if stays {
             self.wait(cx);
         }
     }

@@ -273,7 +273,7 @@ impl Host {
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
             fencing.flush(cx, txns);
             if cx.runs(failover.is_idle() && transfers.is_idle() && fencing.collected.is_empty()) {
-                failover.flush(cx, txns);
+                failover.flush(cx, txns, transfers);
                 for (server, is_imported) in transfers.flush(cx, fencing, failover.wanted(cx)) {
                     failover.handle_transferred(cx, &server, is_imported);
                 }

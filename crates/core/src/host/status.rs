@@ -105,7 +105,9 @@ impl Host {
 
     /// From now on, each server's redo leaves room for a checkpoint within so many bytes of the log.
     pub fn allow_log_bytes(&mut self, bytes: u64) {
-        self.cx.servers.log_bytes_max = Some(bytes);
+        if self.cx.servers.log_bytes_max.replace(bytes) != Some(bytes) {
+            self.failover.handle_log_limit();
+        }
         self.streams.set_quota(bytes);
     }
 

@@ -1,5 +1,6 @@
 //! The servers of this host: who holds each recovery name, and whether it takes calls yet.
 
+mod bookmarks;
 mod bulk;
 mod previews;
 mod quota;
@@ -9,9 +10,10 @@ mod succession;
 use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
-    HostId, Style, TxnId, Vote,
+    HostId, Lsn, Style, TxnId, Vote,
     local::{Attach, End, Invoke, Notice},
 };
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::{bulk::Bulk, streams::Streams, succession::Succession};
@@ -44,6 +46,9 @@ pub(crate) struct Server {
     pub coordinator_log: bool,
     pub marks_cuts: bool,
     pub takes_previews: bool,
+    takes_bookmarks: bool,
+    /// The token that its present process has attached with.
+    bookmark: Option<Bytes>,
     pub prepares_when_asked: bool,
     pub duty: Duty,
     /// Its present process has been called, and so may have data in its memory.
@@ -62,6 +67,8 @@ pub(crate) struct Server {
     bytes_by_user: FxHashMap<User, usize>,
     /// How many its present process has answered, and how often it has read its records.
     pub steps: u64,
+    /// Its present process has replayed the previews of all records before this one.
+    pub previewed: Lsn,
     /// How many processes have let go of its name.
     pub exits: u64,
     /// The room on this host's own disk, if its last redo was refused for lack of that.
@@ -264,6 +271,8 @@ impl Servers {
             (attach.can_bequeath(), attach.can_interrupt());
         server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
         (server.marks_cuts, server.takes_previews) = (attach.marks_cuts(), attach.takes_previews());
+        server.takes_bookmarks = attach.takes_bookmarks();
+        server.bookmark = attach.bookmark.as_deref().map(Bytes::copy_from_slice);
         server.prepares_when_asked = attach.prepares_when_asked();
         server.presence = Presence::Claimed(session);
         self.by_session.insert(session, id);
@@ -365,6 +374,12 @@ impl Servers {
     pub fn note_scan(&mut self, session: SessionId) {
         if let Some(id) = self.of(session) {
             self.servers[id.0].steps += 1;
+        }
+    }
+
+    pub fn note_previewed(&mut self, session: SessionId, next: Lsn) {
+        if let Some(id) = self.of(session) {
+            self.servers[id.0].previewed = next;
         }
     }
 

@@ -1,7 +1,7 @@
 //! Shows a standby's process the records that its host [imports](crate::failover), before the process may attach.
 //!
-//! It then has little left to replay when it takes over. It replays just what it would have scanned: when the tail
-//! moves, it begins again.
+//! It then has little left to replay when it takes over. When the tail moves, a process that takes
+//! [bookmarks](super::bookmarks) goes on, unless that has passed all that it was shown. Any other begins again.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +11,7 @@ use amalgam_wire::{
     record::Data,
 };
 
+use super::bookmarks::{self, Occasion};
 use crate::{SessionId, context::Context, ledger::Stream};
 
 const PAGE_RECORDS_MAX: usize = 4096;
@@ -22,7 +23,15 @@ pub(super) struct Previews(BTreeMap<SessionId, Shown>);
 struct Shown {
     tail: Lsn,
     next: Lsn,
+    outlasts_its_tail: bool,
     awaits: Option<Awaited>,
+}
+
+impl Shown {
+    /// Whether a stream with this tail goes on from these records. One that is imported anew begins above them all.
+    fn leads_to(&self, tail: Lsn) -> bool {
+        self.tail == tail || self.outlasts_its_tail && tail < self.next
+    }
 }
 
 #[derive(PartialEq)]
@@ -41,12 +50,22 @@ impl Previews {
         if !server.takes_previews || !is_imported || ledger.first_undecided(name).is_some() {
             return;
         }
-        let shown = self.0.entry(session).or_insert(Shown { tail, next: tail, awaits: None });
-        let from = if shown.tail == tail { shown.next } else { tail };
-        if shown.awaits.is_none() && from < next {
-            *last_token += 1;
-            shown.awaits = Some(Awaited::Read(*last_token));
-            cx.replicas.read(*last_token, name, from, PAGE_RECORDS_MAX);
+        let shown = self.0.entry(session).or_insert_with(|| Shown {
+            tail,
+            next: bookmarks::find(ledger, server)
+                .filter(|it| it.is_preview)
+                .map_or(tail, |it| it.next),
+            outlasts_its_tail: server.takes_bookmarks,
+            awaits: None,
+        });
+        let from = if shown.leads_to(tail) { shown.next } else { tail };
+        if shown.awaits.is_none() {
+            if from < next {
+                *last_token += 1;
+                shown.awaits = Some(Awaited::Read(*last_token));
+                cx.replicas.read(*last_token, name, from, PAGE_RECORDS_MAX);
+            }
+            cx.servers.note_previewed(session, from);
         }
     }
 
@@ -55,14 +74,16 @@ impl Previews {
         let Some((&session, shown)) = self.0.iter_mut().find(is_its) else { return };
         shown.awaits = None;
         let Some((stream, first)) = stream_of(cx, session).zip(found.first()) else { return };
-        if first.lsn < stream.tail || first.lsn > stream.tail && shown.tail != stream.tail {
+        if first.lsn < stream.tail || first.lsn > stream.tail && !shown.leads_to(stream.tail) {
             return;
         }
         let (begins, next) = (first.lsn == stream.tail, first.lsn + found.len() as u64);
-        *shown = Shown { tail: stream.tail, next, awaits: Some(Awaited::Process) };
+        *shown = Shown { tail: stream.tail, next, awaits: Some(Awaited::Process), ..*shown };
         let records = found.into_iter().map(|it| show(stream, it)).collect();
         let preview = Preview { begins, records, has_more: next < stream.next };
         cx.out.count("previews");
+        cx.out.add("records_previewed", preview.records.len() as u64);
+        bookmarks::give(cx, session, next, Occasion::Preview);
         cx.notify(session, preview);
     }
 
@@ -73,7 +94,7 @@ impl Previews {
     /// The session is about to be told that it has attached.
     pub fn finish(&mut self, cx: &mut Context, session: SessionId, has_doubts: bool) {
         if let Some(shown) = self.0.remove(&session).filter(|it| it.tail < it.next)
-            && (has_doubts || stream_of(cx, session).is_none_or(|it| it.tail != shown.tail))
+            && (has_doubts || stream_of(cx, session).is_none_or(|it| !shown.leads_to(it.tail)))
             && !planted!("stale-preview-stands")
         {
             cx.notify(session, Preview { begins: true, ..Preview::default() });

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Duty, Servers,
+    bookmarks::{self, Occasion},
     previews::{self, Previews},
     quota::Quota,
 };
@@ -45,6 +46,8 @@ struct Cursor {
     /// The part of those that was the last checkpoint itself, as far as this run can tell, or what the server
     /// has said since was live, if that is less.
     checkpoint_bytes: u64,
+    /// Where its records ended when it last moved its tail, as far as this run can tell.
+    kept_until: Lsn,
     /// Twice what it last said was live, since a crash may cut one checkpoint short, and all redo since.
     reserve_bytes: u64,
     /// What it last said was live, or 0.
@@ -75,7 +78,7 @@ struct Checkpoint {
 
 enum AfterForce {
     Attached { tag: u64, in_doubt: Vec<(TxnId, Option<Lsn>)> },
-    Forced { tag: u64 },
+    Forced { tag: u64, next: Lsn },
 }
 
 #[derive(Default)]
@@ -87,8 +90,8 @@ pub(crate) struct Streams {
     seizures: Vec<SessionId>,
     forces: Awaiting<(SessionId, AfterForce)>,
     /// The forces that are done, of servers that must not go on before the disks have more room, or
-    /// before their host knows that it still has their service.
-    withheld: Vec<(SessionId, u64)>,
+    /// before their host knows that it still has their service. With each its tag, and where its records end.
+    withheld: Vec<(SessionId, u64, Lsn)>,
     asks_for_room_at: Time,
     /// Some server's redo would be refused, unless the disks have got room since they last said.
     is_short_of_room: bool,
@@ -191,7 +194,7 @@ impl Streams {
     /// here, while the disks still take everybody else's records.
     fn answer_forces(&mut self, cx: &mut Context) {
         let room = cx.replicas.room_for_records();
-        self.withheld.retain(|&(session, tag)| {
+        self.withheld.retain(|&(session, tag, next)| {
             let Some(cursor) = self.cursors.get_mut(&session) else { return false };
             // A standby may have taken over with a copy that lacks these records. Only the claim will tell.
             let duty = cx.servers.of(session).map(|id| cx.servers[id].duty);
@@ -204,6 +207,7 @@ impl Streams {
             let must_wait = cursor.is_out_of_room(&cx.config, room);
             if !must_wait {
                 cursor.forces -= 1;
+                bookmarks::give(cx, session, next, Occasion::Forced);
                 cx.notify(session, Forced { tag });
             }
             must_wait
@@ -358,7 +362,8 @@ impl Streams {
             return Ok(());
         }
         cursor.forces += 1;
-        self.forces.push(cx.replicas.force(), (session, AfterForce::Forced { tag }));
+        let then = AfterForce::Forced { tag, next: cursor.next };
+        self.forces.push(cx.replicas.force(), (session, then));
         Ok(())
     }
 
@@ -401,7 +406,8 @@ impl Streams {
             if passes_them { 0 } else { cursor.bytes.saturating_sub(in_ledger(cursor.tail)) };
         let kept_bytes = in_ledger(cursor.tail.max(lsn)) + on_their_way;
         cursor.tail = cursor.tail.max(lsn);
-        (cursor.bytes, cursor.kept_bytes) = (kept_bytes, kept_bytes);
+        (cursor.bytes, cursor.kept_bytes, cursor.kept_until) =
+            (kept_bytes, kept_bytes, cursor.next);
         cursor.checkpoint_bytes =
             cursor.checkpoint.as_ref().map_or(kept_bytes, |it| it.written_bytes.min(kept_bytes));
         (cursor.checkpoint, cursor.outgrown_bytes, cursor.bulk_bytes) = (None, 0, 0);
@@ -428,7 +434,7 @@ impl Streams {
         while let Some((session, then)) = self.forces.pop_done(done) {
             let Some(id) = cx.servers.of(session) else { continue };
             match then {
-                AfterForce::Forced { tag } => self.withheld.push((session, tag)),
+                AfterForce::Forced { tag, next } => self.withheld.push((session, tag, next)),
                 AfterForce::Attached { tag, in_doubt } => {
                     let name = &cx.servers[id].name;
                     let mut cursor =
@@ -437,9 +443,10 @@ impl Streams {
                     cursor.in_doubt_from =
                         in_doubt.iter().map(|&(txn, first)| (txn, first.unwrap_or(next))).collect();
                     let in_doubt = Vec::from_iter(in_doubt.into_iter().map(|(txn, _)| txn));
+                    self.previews.finish(cx, session, !in_doubt.is_empty());
+                    bookmarks::give(cx, session, next, Occasion::Attached);
                     let (tail, next) = (tail - cursor.shift, next - cursor.shift);
                     self.cursors.insert(session, cursor);
-                    self.previews.finish(cx, session, !in_doubt.is_empty());
                     cx.notify(session, Attached { tag, tail, next, in_doubt });
                 }
             }
@@ -455,6 +462,7 @@ impl Streams {
         cursor.scans -= 1;
         let stream = stream(cx, &cursor.server).expect("attaching made the stream");
         let next = found.last().map(|last| last.lsn + 1).filter(|&next| next < stream.next);
+        let count = found.len() as u64;
         let records = found
             .into_iter()
             .filter(|record| record.lsn >= stream.tail)
@@ -463,6 +471,7 @@ impl Streams {
             .map(|record| previews::show(stream, record))
             .collect();
         let next = next.map(|it| stream.shown(it));
+        cx.out.add("records_scanned", count);
         cx.notify(session, Scanned { tag: scan.tag, records, next });
     }
 
@@ -503,6 +512,7 @@ impl Cursor {
             bytes,
             kept_bytes,
             checkpoint_bytes: kept_bytes,
+            kept_until: tail,
             reserve_bytes: u64::MAX,
             live_bytes: 0,
             checkpoint: None,
@@ -574,8 +584,13 @@ impl Cursor {
     }
 
     /// Waiting until the stream has doubled keeps the cost of checkpoints in step with the writes.
+    /// A small record costs each replica's disk and memory mostly by its overhead, so that counts too. It brings
+    /// no checkpoint forward in a stream that is small anyway.
     fn ask_for_checkpoint_if_due(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
-        if self.bytes.saturating_sub(self.kept_bytes.saturating_mul(2)) > cx.config.checkpoint_bytes
+        let overhead =
+            self.next.saturating_sub(self.kept_until).saturating_mul(RECORD_OVERHEAD_BYTES);
+        let bytes = self.bytes.saturating_add(overhead.min(self.kept_bytes));
+        if bytes.saturating_sub(self.kept_bytes.saturating_mul(2)) > cx.config.checkpoint_bytes
             || quota.is_nearly_used(self.used_bytes(), self.kept_bytes)
         {
             self.ask_for_checkpoint(cx, session, quota);

@@ -62,3 +62,22 @@ fn a_server_that_writes_little_does_not_wait_for_one_that_writes_much() {
     assert_eq!(stage.next(store), None);
     assert!(!stage.host(0).holds_back(store.session));
 }
+
+#[test]
+fn tiny_records_bring_on_a_checkpoint_by_their_number() {
+    let mut stage = Stage::with(4, |config| config.checkpoint_bytes = 1000);
+    let store = stage.server(0, "store");
+    stage.ask(store, local::Write { lsn: 0, txn: None, data: vec![7; 20_000].into() });
+    hears!(stage, store, CheckpointWanted);
+    let mut next = 1;
+    // A server that keeps them all is not asked again for the same ones.
+    for kept_bytes in [20_000, 20_000 + 4 * 309] {
+        stage.ask(store, local::MoveTail { lsn: 0 });
+        let written = (1..).find(|_| {
+            stage.ask(store, local::Write { lsn: next, txn: None, data: vec![7; 4].into() });
+            next += 1;
+            matches!(stage.next(store), Some(Notice::CheckpointWanted(_)))
+        });
+        assert_eq!(written, Some((kept_bytes + 1000) / (64 + 4) + 1));
+    }
+}

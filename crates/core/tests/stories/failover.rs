@@ -744,9 +744,7 @@ fn fill_first_disk(play: &mut Play) {
     }
 }
 
-// Known issue: journal/bugs/full-service-yields-to-a-standby-without-room.md
 #[test]
-#[should_panic(expected = "it was closed in vain")]
 fn a_service_whose_disk_stays_full_is_not_closed_for_standbys_without_room() {
     let mut play = Play::new();
     [8, 12].into_iter().for_each(|host| play.stage.host(host).allow_log_bytes(100_000));

@@ -4,6 +4,7 @@
 mod answers;
 mod backfill;
 mod backups;
+mod bookmarks;
 mod bulk;
 mod census;
 mod commit;

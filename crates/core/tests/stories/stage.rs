@@ -52,7 +52,7 @@ pub fn replicas() -> u32 {
 pub struct Process {
     pub host: HostId,
     pub session: SessionId,
-    name: &'static str,
+    pub name: &'static str,
 }
 
 type Filter = Box<dyn Fn(HostId, HostId, &Message) -> bool>;
@@ -545,8 +545,8 @@ impl Stage {
             coordinator_log: Some(name.starts_with(STORE)),
             prepares_when_asked: (name != DATABASE).then_some(true),
             can_interrupt: Some(name.starts_with(STORE)),
-            marks_cuts: None,
             takes_previews: Some(self.takes_previews),
+            ..local::Attach::default()
         };
         self.ask(server, attach);
         server

@@ -7,7 +7,10 @@ use amalgam_wire::{
     peer::Message,
 };
 
-use crate::stage::{Process, Stage, hears};
+use crate::{
+    bookmarks::{start_with, watch},
+    stage::{Process, Stage, hears},
+};
 
 const HOSTS: HostId = 16;
 /// So many commits of 3 kB make a service worth following.
@@ -474,4 +477,99 @@ fn a_standby_that_is_far_behind_takes_over_within_five_seconds() {
     };
     assert!(opens_in_time(10));
     assert!(opens_in_time(200), "the service waits for all of its records");
+}
+
+/// A standby on this host that has replayed the whole service.
+fn caught_up(plot: &mut Plot, host: HostId) -> (Process, local::Bookmark) {
+    let standby = start_with(&mut plot.stage, host, &local::Bookmark::default());
+    let seen = watch(&mut plot.stage, standby, 3000);
+    assert_eq!((seen.previewed.len(), seen.attached), (LARGE, None));
+    (standby, seen.bookmark)
+}
+
+/// The service's process dies, and its successor begins to replay.
+fn restart_process(plot: &mut Plot) -> Process {
+    plot.stage.kill(plot.store);
+    plot.stage.pass_ms(100);
+    plot.stage.attach(4, "store", Style::TwoPhase).0
+}
+
+#[test]
+fn a_standby_that_has_caught_up_takes_over_from_a_process_that_is_still_replaying() {
+    let mut plot = Plot::large();
+    let (first, second) = (caught_up(&mut plot, 8).0, caught_up(&mut plot, 12).0);
+    plot.commit(1);
+    restart_process(&mut plot);
+    let seen = watch(&mut plot.stage, first, 900);
+    let attached = seen.attached.expect("it waits for the replay");
+    assert_eq!((seen.beginnings, attached.next), (0, LARGE as Lsn + 1));
+    assert_eq!(plot.imported(8), LARGE + 1);
+    plot.stage.ask(first, local::Ready {});
+    assert_eq!(watch(&mut plot.stage, second, 3000).attached, None);
+}
+
+#[test]
+fn a_process_that_has_replayed_at_once_keeps_its_service() {
+    let mut plot = Plot::large();
+    let (standby, _) = caught_up(&mut plot, 8);
+    let store = restart_process(&mut plot);
+    plot.stage.pass_ms(100);
+    plot.stage.ask(store, local::Ready {});
+    assert_eq!(watch(&mut plot.stage, standby, 3000).attached, None);
+}
+
+#[test]
+fn a_standby_that_is_replaying_too_leaves_a_starting_process_alone() {
+    let mut plot = Plot::large();
+    start_with(&mut plot.stage, 8, &local::Bookmark::default());
+    plot.stage.pass_ms(3000);
+    assert_eq!(plot.imported(8), LARGE);
+    let claims = plot.stage.counter(8, "service_claims");
+    let store = restart_process(&mut plot);
+    plot.stage.pass_ms(3000);
+    assert_eq!((plot.stage.next(store), plot.stage.counter(8, "service_claims")), (None, claims));
+}
+
+#[test]
+fn a_starting_process_is_not_closed_for_a_takeover_that_a_dead_group_would_hold_up() {
+    let mut plot = Plot::large();
+    let (standby, _) = caught_up(&mut plot, 8);
+    plot.stage.lose(|_, _, it| matches!(it, Message::ClaimService(it) if it.group == 12));
+    let claims = plot.stage.counter(8, "service_claims");
+    let store = restart_process(&mut plot);
+    assert_eq!(watch(&mut plot.stage, standby, 3000).attached, None);
+    assert!(plot.stage.counter(8, "service_claims") > claims);
+    assert_eq!(plot.stage.next(store), None);
+}
+
+#[test]
+fn a_standby_replays_nothing_again_after_a_checkpoint_or_a_restart_of_its_daemon() {
+    let mut plot = Plot::large();
+    let (standby, _) = caught_up(&mut plot, 8);
+    plot.stage.ask(plot.store, local::MoveTail { lsn: 10 });
+    plot.commit(1);
+    let seen = watch(&mut plot.stage, standby, 2000);
+    assert_eq!((seen.beginnings, seen.previewed), (0, vec![LARGE as Lsn]));
+
+    plot.stage.restart_daemon(8);
+    plot.stage.pass_ms(100);
+    let standby = start_with(&mut plot.stage, 8, &seen.bookmark);
+    plot.commit(1);
+    let seen = watch(&mut plot.stage, standby, 2000);
+    assert_eq!((seen.beginnings, seen.previewed), (0, vec![LARGE as Lsn + 1]));
+    restart_process(&mut plot);
+    assert!(watch(&mut plot.stage, standby, 900).attached.is_some());
+}
+
+#[test]
+fn a_standby_replays_from_the_beginning_once_it_follows_another_copy() {
+    let mut plot = Plot::large();
+    let (standby, bookmark) = caught_up(&mut plot, 8);
+    plot.move_to(12);
+    let seen = watch(&mut plot.stage, standby, 3000);
+    assert_eq!((seen.beginnings, seen.previewed.len()), (1, LARGE));
+    plot.stage.kill(standby);
+    let standby = start_with(&mut plot.stage, 8, &bookmark);
+    let seen = watch(&mut plot.stage, standby, 3000);
+    assert_eq!((seen.beginnings, seen.previewed.len()), (1, LARGE));
 }

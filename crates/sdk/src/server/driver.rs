@@ -45,7 +45,7 @@ impl<S: Server> Door<Visit<S>> {
                 prepares_when_asked: Some(S::PREPARES_WHEN_ASKED),
                 can_interrupt: coordinator_log,
                 marks_cuts: Some(S::MARKS_CUTS),
-                takes_previews: None,
+                ..Attach::default()
             };
             let attached = match socket.run_until(link.ask(attach)).await? {
                 Notice::Attached(attached) => attached,

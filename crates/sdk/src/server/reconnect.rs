@@ -1,4 +1,4 @@
-//! A server's life is a series of connections that share nothing.
+//! A server's life is a series of connections. The daemon takes the end of each for a crash.
 
 use std::{
     convert::Infallible,

@@ -13,6 +13,8 @@
 //! | 2 | a chunk | a counter with pending adds: how many transactions have some (4 bytes), their ids (20 each), and the committed value |
 //!
 //! A checkpoint deletes nothing. So its first chunk begins with a delete, whose key is the checkpoint's base.
+//! That comes twice, which says that the keys follow in order. Release 0.2.0 kept no order.
+//! An empty record follows the last chunk of such a checkpoint.
 
 use amalgam_wire::{PAYLOAD_BYTES_MAX, TxnId};
 use bytes::{Buf, BufMut, Bytes};
@@ -105,6 +107,11 @@ impl Batch {
     /// A full batch must be written before it takes more.
     pub fn is_full(&self) -> bool {
         self.0.len() >= FULL_BYTES
+    }
+
+    /// Forgets the entries that it had when it was so long.
+    pub fn drop_first(&mut self, bytes: usize) {
+        self.0 = self.0.split_off(bytes);
     }
 
     pub fn take(&mut self) -> Bytes {

@@ -9,6 +9,7 @@
 
 mod access;
 mod batch;
+mod bookmarks;
 mod counters;
 mod keys;
 mod machine;
@@ -124,9 +125,16 @@ impl Door<Access> {
         F: Future<Output = Result<Bytes>> + Send,
     {
         let options = options.into();
+        let mut earlier: Option<Arc<Mutex<Shared>>> = None;
         let session = |link, socket, welcome: Welcome| {
-            let machine = Machine::new(name, options).with_random_event_ids().on_host(welcome.host);
-            run(self, link, socket, machine, &handler)
+            let mut machine =
+                Machine::new(name, options).with_random_event_ids().on_host(welcome.host);
+            if let Some(earlier) = &earlier {
+                machine = machine.following(&mut lock(earlier).machine);
+            }
+            let timer = Timer::new();
+            let shared = earlier.insert(Arc::new(Mutex::new(Shared::new(machine, timer.clock()))));
+            run(self, link, socket, shared.clone(), timer, &handler)
         };
         keep_connected(socket.as_ref(), name, session).await
     }
@@ -136,14 +144,13 @@ async fn run<F>(
     door: &Door<Access>,
     link: Link,
     mut socket: Socket,
-    machine: Machine,
+    shared: Arc<Mutex<Shared>>,
+    timer: Timer,
     handler: impl Fn(Access, Bytes) -> F,
 ) -> Result<Infallible>
 where
     F: Future<Output = Result<Bytes>> + Send,
 {
-    let timer = Timer::new();
-    let shared = Arc::new(Mutex::new(Shared::new(machine, timer.clock())));
     let handlers = Handlers::new(link.clone(), true);
     let mut driver = Driver { link, door, visitors: None, shared, handlers, timer };
     let turn = socket.run(|context, notices| match driver.turn(context, notices, &handler) {

@@ -15,7 +15,7 @@
 //! earlier chunks.
 //!
 //! The chunks of a checkpoint that a crash cut short stay in the log, which may have no room for another
-//! copy. So the next one *resumes* it, with the same base, and copies only the keys that are missing.
+//! copy. So the next one *resumes* it, with the same base, and goes on from the last key that was copied.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -25,8 +25,9 @@ use amalgam_wire::{
 };
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
-use super::{Values, batch::Batch, counters::Escrow};
+use super::{Values, batch::Batch, counters::Escrow, values::Keys};
 
 /// The machine has one question open at most, so it needs only one tag.
 pub(super) const TAG: u64 = 1;
@@ -38,8 +39,7 @@ const SMALL_BYTES: usize = 128 << 10;
 #[derive(Default)]
 pub(super) struct Redo {
     pub unwritten: Batch,
-    /// Its first record, if it has one.
-    pub first: Option<Lsn>,
+    pub records: SmallVec<[Lsn; 2]>,
     pub written_bytes: usize,
     /// The writes that came while `unwritten` was full.
     backlog: VecDeque<(Bytes, Option<Bytes>)>,
@@ -83,27 +83,32 @@ fn weight(key: &Bytes, value: Option<&Bytes>) -> usize {
 pub(super) enum Turn {
     Transaction(TxnId),
     Checkpoint,
+    /// Nobody: the force is for the sake of its bookmark.
+    Bookmark,
 }
 
-/// A checkpoint that was cut short.
-pub(super) struct Unfinished {
+/// How far a checkpoint has come.
+pub(super) struct Copying {
     pub base: Lsn,
-    /// The keys that a replay from the base might not find.
-    pub missing: BTreeSet<Bytes>,
+    /// It is done with the keys up to this one.
+    pub last: Option<Bytes>,
+    /// And with these later ones, if it was cut short.
+    found: Keys,
 }
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 enum Checkpoint {
     #[default]
     Idle,
     /// Until no undecided redo lies below `floor`.
-    Waiting { floor: Lsn },
-    /// Has yet to copy the values from `next` on, or to begin.
-    Copying { base: Lsn, next: Option<Bytes> },
-    /// Copies what the unfinished one lacks.
-    Resuming,
+    Waiting {
+        floor: Lsn,
+    },
+    /// Its first chunk is next.
+    Beginning,
+    Copying,
     /// Until its last chunk is forced.
-    Copied { base: Lsn },
+    Copied,
 }
 
 #[derive(Default)]
@@ -112,15 +117,17 @@ pub(super) struct Writer {
     /// The first record of each transaction that has not ended.
     undecided: BTreeSet<Lsn>,
     checkpoint: Checkpoint,
-    unfinished: Option<Unfinished>,
+    /// That of the checkpoint, or of one that was cut short and is to be resumed.
+    copying: Option<Copying>,
+    is_resumed: bool,
     turns: VecDeque<Turn>,
     forcing: bool,
 }
 
 impl Writer {
-    pub fn new(next: Lsn, undecided: BTreeSet<Lsn>, unfinished: Option<Unfinished>) -> Self {
-        let unfinished = unfinished.filter(|it| undecided.range(..it.base).next().is_none());
-        Self { next, undecided, unfinished, ..Self::default() }
+    pub fn new(next: Lsn, undecided: BTreeSet<Lsn>, unfinished: Option<Copying>) -> Self {
+        let copying = unfinished.filter(|it| undecided.range(..it.base).next().is_none());
+        Self { next, undecided, is_resumed: copying.is_some(), copying, ..Self::default() }
     }
 
     /// The number that the next record will get.
@@ -130,7 +137,8 @@ impl Writer {
 
     pub fn write_redo(&mut self, txn: TxnId, redo: &mut Redo, out: &mut VecDeque<Request>) {
         if !redo.unwritten.is_empty() {
-            self.undecided.insert(*redo.first.get_or_insert(self.next));
+            redo.records.push(self.next);
+            self.undecided.insert(redo.records[0]);
             redo.written_bytes += redo.unwritten.len();
             self.write(Some(txn), &mut redo.unwritten, out);
             redo.refill();
@@ -139,24 +147,29 @@ impl Writer {
 
     /// Its transaction has ended.
     pub fn retire(&mut self, redo: &Redo) {
-        if let Some(first) = redo.first {
-            self.undecided.remove(&first);
+        if let Some(first) = redo.records.first() {
+            self.undecided.remove(first);
             self.begin_copying();
         }
     }
 
-    /// A write has committed. Its redo lies above the base of a checkpoint that is unfinished.
-    /// That does not go for an add, whose counter must still be copied.
+    /// A write has committed. Its redo lies above the base of a checkpoint that is resumed, which saves the room
+    /// of a copy. That does not go for an add, whose counter must still be copied.
     pub fn note_commit(&mut self, key: &Bytes) {
-        if let Some(unfinished) = &mut self.unfinished {
-            unfinished.missing.remove(key);
+        if let Some(copying) = self.copying.as_mut().filter(|_| self.is_resumed) {
+            copying.note_found(key);
         }
+    }
+
+    /// The base of a checkpoint whose tail has yet to move, and the last key that it has copied.
+    pub fn progress(&self) -> Option<(Lsn, Bytes)> {
+        self.copying.as_ref().and_then(|it| Some((it.base, it.last.clone()?)))
     }
 
     pub fn want_checkpoint(&mut self) {
         match self.checkpoint {
-            Checkpoint::Idle if self.unfinished.is_some() => {
-                self.checkpoint = Checkpoint::Resuming;
+            Checkpoint::Idle if self.is_resumed => {
+                self.checkpoint = Checkpoint::Copying;
                 self.want_turn(Turn::Checkpoint);
             }
             Checkpoint::Idle => {
@@ -165,6 +178,11 @@ impl Writer {
             }
             _ => {}
         }
+    }
+
+    /// Whether no force is under way, or about to be.
+    pub fn is_idle(&self) -> bool {
+        !self.forcing && self.turns.is_empty()
     }
 
     pub fn want_turn(&mut self, turn: Turn) {
@@ -185,32 +203,33 @@ impl Writer {
 
     pub fn handle_forced(&mut self, out: &mut VecDeque<Request>) {
         self.forcing = false;
-        if let Checkpoint::Copied { base } = self.checkpoint {
-            self.checkpoint = Checkpoint::Idle;
-            out.push_back(MoveTail { lsn: base }.into());
+        if let Some(copied) = self.copying.take_if(|_| self.checkpoint == Checkpoint::Copied) {
+            (self.checkpoint, self.is_resumed) = (Checkpoint::Idle, false);
+            out.push_back(MoveTail { lsn: copied.base }.into());
         }
     }
 
     /// Takes the checkpoint's turn.
     pub fn write_chunk(&mut self, values: &Values, escrow: &Escrow, out: &mut VecDeque<Request>) {
+        let copying = self.copying.as_mut().expect("only a checkpoint asks for this turn");
         let mut chunk = Batch::default();
-        self.checkpoint = match (&self.checkpoint, &mut self.unfinished) {
-            (Checkpoint::Copying { base, next }, _) => {
-                copy(&mut chunk, values, escrow, *base, next.as_deref())
-            }
-            (Checkpoint::Resuming, Some(unfinished)) => {
-                copy_missing(&mut chunk, values, escrow, unfinished)
-            }
-            _ => return,
-        };
-        match self.checkpoint {
-            Checkpoint::Copied { .. } => self.unfinished = None,
-            _ => self.turns.push_back(Turn::Checkpoint),
+        if self.checkpoint == Checkpoint::Beginning && !values.is_empty() {
+            (0..2).for_each(|_| chunk.push(&copying.base.to_le_bytes(), None));
+        }
+        let is_last = copying.fill(&mut chunk, values, escrow);
+        let has_chunks = copying.last.is_some();
+        if is_last {
+            self.checkpoint = Checkpoint::Copied;
+        } else {
+            self.checkpoint = Checkpoint::Copying;
+            self.turns.push_back(Turn::Checkpoint);
         }
         if !chunk.is_empty() {
             self.write(None, &mut chunk, out);
         }
-        self.force(out);
+        if is_last && has_chunks {
+            self.write(None, &mut Batch::default(), out);
+        }
     }
 
     fn begin_copying(&mut self) {
@@ -222,7 +241,7 @@ impl Writer {
             .filter(|_| !planted!("checkpoint-drops-redo"))
             .unwrap_or(self.next);
         if base >= floor {
-            self.checkpoint = Checkpoint::Copying { base, next: None };
+            (self.checkpoint, self.copying) = (Checkpoint::Beginning, Some(Copying::new(base)));
             self.want_turn(Turn::Checkpoint);
         }
     }
@@ -233,38 +252,44 @@ impl Writer {
     }
 }
 
-/// Fills a chunk, and returns what is left to do.
-fn copy(
-    chunk: &mut Batch,
-    values: &Values,
-    escrow: &Escrow,
-    base: Lsn,
-    next: Option<&[u8]>,
-) -> Checkpoint {
-    if next.is_none() && !values.is_empty() {
-        chunk.push(&base.to_le_bytes(), None);
+impl Copying {
+    /// One of which no key has been copied.
+    pub fn new(base: Lsn) -> Self {
+        Self { base, last: None, found: Keys::default() }
     }
-    for (key, value) in values.walk(next.unwrap_or_default()) {
-        if chunk.is_full() {
-            return Checkpoint::Copying { base, next: Some(Bytes::copy_from_slice(key)) };
-        }
-        chunk.push_copy(key, value.as_slice(), escrow.adders(key));
-    }
-    Checkpoint::Copied { base }
-}
 
-fn copy_missing(
-    chunk: &mut Batch,
-    values: &Values,
-    escrow: &Escrow,
-    unfinished: &mut Unfinished,
-) -> Checkpoint {
-    while !chunk.is_full() {
-        let Some(key) = unfinished.missing.pop_first() else {
-            return Checkpoint::Copied { base: unfinished.base };
-        };
-        let value = values.get(&key).expect("a delete would have struck it off");
-        chunk.push_copy(&key, value, escrow.adders(&key));
+    /// A replay from the base will find this key, so it needs no copy.
+    pub fn note_found(&mut self, key: &[u8]) {
+        if self.is_ahead(key) {
+            self.found.insert(key);
+        }
     }
-    Checkpoint::Resuming
+
+    /// The chunks have come as far as this key.
+    pub fn note_copied(&mut self, key: &[u8]) {
+        if self.is_ahead(key) {
+            self.last = Some(Bytes::copy_from_slice(key));
+        }
+    }
+
+    fn is_ahead(&self, key: &[u8]) -> bool {
+        self.last.as_deref().is_none_or(|last| last < key)
+    }
+
+    /// Fills a chunk, and says whether that is the last.
+    fn fill(&mut self, chunk: &mut Batch, values: &Values, escrow: &Escrow) -> bool {
+        let ahead = values.walk(self.last.as_deref().unwrap_or_default());
+        let mut ahead = ahead.skip_while(|(key, _)| !self.is_ahead(key)).peekable();
+        let mut last = None;
+        while let Some((key, value)) = ahead.next_if(|_| !chunk.is_full()) {
+            if !self.found.contains(key) {
+                chunk.push_copy(key, value.as_slice(), escrow.adders(key));
+            }
+            last = Some(key);
+        }
+        let is_done = ahead.peek().is_none();
+        drop(ahead);
+        last.into_iter().for_each(|key| self.note_copied(key));
+        is_done
+    }
 }

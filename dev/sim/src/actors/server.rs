@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use amalgam::{server::Offer, store::Hurdle};
+use amalgam::{
+    server::Offer,
+    store::{Hurdle, Machine},
+};
 use amalgam_core::Time;
 use amalgam_wire::{
     Abort, Answer, Reason, Style, TxnId, Vote,
@@ -26,6 +29,8 @@ const ALARM: u64 = 0;
 pub struct Server {
     service: Service,
     store: Option<Store>,
+    /// The store of its last connection.
+    earlier: Option<Machine>,
     is_ready: bool,
     parts: BTreeMap<TxnId, Part>,
     /// By the number of the call.
@@ -61,6 +66,7 @@ impl Server {
         Self {
             service,
             store: None,
+            earlier: None,
             is_ready: false,
             parts: BTreeMap::new(),
             tasks: BTreeMap::new(),
@@ -291,7 +297,9 @@ impl Actor for Server {
     fn connected(&mut self, cx: &mut Context) {
         match self.service.style() {
             _ if self.service == Service::Gateway => self.is_ready = true,
-            Style::TwoPhase => self.store = Some(Store::open(self.service, cx)),
+            Style::TwoPhase => {
+                self.store = Some(Store::open(self.service, self.earlier.take(), cx))
+            }
             style => cx.send(Attach {
                 tag: 1,
                 name: self.service.name().into(),
@@ -375,9 +383,8 @@ impl Actor for Server {
     }
 
     fn disconnected(&mut self, cx: &mut Context) {
-        if let Some(store) = std::mem::replace(self, Self::new(self.service)).store {
-            store.close(cx);
-        }
+        let Self { store, earlier, .. } = std::mem::replace(self, Self::new(self.service));
+        self.earlier = store.map(|it| it.close(cx)).or(earlier);
     }
 
     fn awaited(&self) -> Vec<(TxnId, Time)> {

@@ -38,7 +38,7 @@ pub enum Setback {
 }
 
 impl Store {
-    pub fn open(service: Service, cx: &mut Context) -> Self {
+    pub fn open(service: Service, earlier: Option<Machine>, cx: &mut Context) -> Self {
         let (durability, life) = match service {
             Service::Names => (Durability::Volatile, cx.dice.any()),
             _ => (Durability::Recoverable, 0),
@@ -47,7 +47,13 @@ impl Store {
         let (id, alarm) = (StoreId { host, service, life }, Duration::ZERO);
         let is_plain = cx.dice.chance(cx.workload.plain);
         let options = if is_plain { durability.with_two_phase_commit() } else { durability.into() };
-        let machine = Machine::new(service.name(), options);
+        let mut machine = Machine::new(service.name(), options);
+        if let Some(bytes) = cx.workload.bookmark_bytes {
+            machine = machine.with_bookmark_interval(bytes);
+        }
+        if let Some(mut earlier) = earlier {
+            machine = machine.following(&mut earlier);
+        }
         let is_plain = is_plain || !cx.coordinator_log;
         Self { id, machine, is_plain, generation: (0, 0), alarm, had_waits: false }
     }
@@ -136,8 +142,9 @@ impl Store {
         Some(self.alarm.saturating_sub(clock(cx)))
     }
 
-    pub fn close(self, cx: &mut Context) {
+    pub fn close(self, cx: &mut Context) -> Machine {
         cx.truth.set_waits(cx.process, cx.host, self.id.service.name(), Vec::new());
+        self.machine
     }
 
     pub fn is_idle(&self) -> bool {

@@ -53,12 +53,15 @@ def door(
     socket: Path | None = None,
 ) -> Door[Access]:
     """A store for work that comes with a token. With a `handler` it answers calls as well."""
+    ended: list[Store] = []
 
     async def open_session(link: Link) -> _Session:
         link.server_name = name
-        session = _Session(
-            link, Store(name, recoverable, coordinator_log, link.welcome.host), handler
-        )
+        store = Store(name, recoverable, coordinator_log, link.welcome.host)
+        if ended:
+            store.follow(ended.pop())
+        link.closed.add_done_callback(lambda _: ended.append(store))
+        session = _Session(link, store, handler)
         await session.recover()
         return session
 

@@ -65,6 +65,8 @@ struct Transfer {
     stage: Stage,
     /// How many imports it has finished.
     rounds: u32,
+    /// Its last import has brought all that its outline had as decided.
+    has_caught_up: bool,
 }
 
 enum Stage {
@@ -130,6 +132,12 @@ impl Transfers {
         self.too_large.contains(server)
     }
 
+    /// Whether this host's ledger has all of this server's records that the serving host has last named as decided.
+    pub fn has_caught_up(&self, cx: &Context, server: &str) -> bool {
+        let transfer = self.transfers.get(server).filter(|it| it.has_caught_up);
+        transfer.is_some_and(|it| it.force <= cx.replicas.forced())
+    }
+
     /// The birth hosts whose groups have yet to answer the fence of this server's claim.
     pub fn awaited(&self, server: &str) -> Vec<HostId> {
         self.transfers
@@ -188,7 +196,15 @@ impl Transfer {
         };
         let question = AskOutline { group, server: server.into(), term, ..AskOutline::default() };
         let stage = if fence.is_some() { Stage::Fencing } else { Stage::asking_at(cx.now) };
-        Self { want, question, force: cx.replicas.force(), fence, stage, rounds: 0 }
+        Self {
+            want,
+            question,
+            force: cx.replicas.force(),
+            fence,
+            stage,
+            rounds: 0,
+            has_caught_up: false,
+        }
     }
 
     /// Some once a claim's transfer is over, as in [`Transfers::flush`].
@@ -239,6 +255,7 @@ impl Transfer {
                 // Guardians say how much room they have when they answer a poll.
                 cx.replicas.confirm();
                 if is_awaited {
+                    cx.out.count("claims_short_of_room");
                     tracing::warn!(
                         server = self.question.server,
                         "this host's log has no room for the service"
@@ -246,6 +263,7 @@ impl Transfer {
                     return Some(false);
                 }
             }
+            self.has_caught_up = is_done;
             if is_done || lacks_room || import.download.has_failed(cx) {
                 let pause = if is_done && is_awaited { Duration::ZERO } else { self.interval() };
                 (self.force, self.stage) = (cx.replicas.force(), Stage::asking_at(cx.now + pause));

@@ -8,6 +8,7 @@ mod operations;
 mod overlaps;
 mod results;
 mod scans;
+mod start;
 mod twins;
 
 use std::{
@@ -16,11 +17,8 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, HostId, Lsn, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote,
-    local::{
-        Attach, Attached, Ballot, Bequeath, Invoke, Notice, Preview, Previewed, Ready, Request,
-        Scan, Scanned,
-    },
+    Abort, HostId, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote,
+    local::{Attach, Ballot, Bequeath, Bookmark, Invoke, Notice, Request},
 };
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -37,13 +35,14 @@ use self::{
 };
 use super::{
     Durability, Options, Values, Writes,
-    counters::{Escrow, count_of, plus},
-    recovery::{InDoubt, Recovery, spoiled},
-    values::{Value, entry_bytes},
+    bookmarks::Bookmarks,
+    counters::{Escrow, plus},
+    recovery::Recovery,
+    values::Value,
     writer::{Redo, TAG, Turn, Writer},
 };
 use crate::{
-    Error, Result,
+    Result,
     flows::{KeyRule, Origin, User},
     link::unexpected,
     locks::{CallOrder, LockTable, Mode, Rank, Reporter, Ticket},
@@ -107,12 +106,17 @@ pub struct Machine {
     results: Results,
     events: Events,
     writer: Writer,
+    bookmarks: Bookmarks,
+    /// Until it serves: the one for the preview that comes next, or for what Attached names.
+    next_bookmark: Bookmark,
     requests: VecDeque<Request>,
     cleared: VecDeque<Hurdle>,
 }
 
 enum Phase {
     Attaching,
+    /// With what an earlier connection has left, which the daemon has yet to confirm.
+    Kept(Box<Recovery>),
     Recovering(Box<Recovery>),
     Serving,
 }
@@ -170,6 +174,8 @@ impl Machine {
             can_interrupt: Some(coordinator_log),
             marks_cuts: None,
             takes_previews: Some(durability == Durability::Recoverable),
+            takes_bookmarks: Some(durability == Durability::Recoverable),
+            bookmark: None,
         };
         Self {
             host: 0,
@@ -187,6 +193,8 @@ impl Machine {
             results: Results::default(),
             events: Events::default(),
             writer: Writer::default(),
+            bookmarks: Bookmarks::default(),
+            next_bookmark: Bookmark::default(),
             requests: [attach.into()].into(),
             cleared: VecDeque::new(),
         }
@@ -208,6 +216,7 @@ impl Machine {
         match notice {
             Notice::Attached(attached) => self.attach(attached)?,
             Notice::Preview(preview) => self.take_preview(preview)?,
+            Notice::Bookmark(bookmark) => self.take_bookmark(bookmark),
             Notice::Scanned(page) => self.take_page(page)?,
             Notice::Invoke(invoke) => self.join(invoke),
             Notice::Prepare(prepare) => self.vote(prepare.txn, prepare.keep_locks()),
@@ -332,63 +341,6 @@ impl Machine {
         self.parts.keys().copied()
     }
 
-    fn attach(&mut self, attached: &Attached) -> Result<()> {
-        let has_records = attached.tail < attached.next;
-        if has_records && self.durability == Durability::Volatile {
-            return Err(Error::Unrecoverable("a volatile store's name has records".into()));
-        }
-        let mut recovery = match std::mem::replace(&mut self.phase, Phase::Attaching) {
-            Phase::Recovering(previewed) => previewed,
-            _ => Recovery::new(attached.tail).into(),
-        };
-        let from = recovery.attach(attached);
-        self.phase = Phase::Recovering(recovery);
-        self.scan_or_serve(Some(from).filter(|&it| it < attached.next))
-    }
-
-    fn take_preview(&mut self, preview: &Preview) -> Result<()> {
-        if preview.begins {
-            let recovery = preview.records.first().map(|it| Recovery::new(it.lsn).into());
-            self.phase = recovery.map_or(Phase::Attaching, Phase::Recovering);
-        }
-        if let Phase::Recovering(recovery) = &mut self.phase {
-            recovery.take_preview(preview)?;
-            self.requests.push_back(Previewed {}.into());
-        }
-        Ok(())
-    }
-
-    fn take_page(&mut self, page: &Scanned) -> Result<()> {
-        self.replay_backlog()?;
-        if let Phase::Recovering(recovery) = &mut self.phase {
-            recovery.backlog.clone_from(&page.records);
-        }
-        self.scan_or_serve(page.next)
-    }
-
-    fn scan_or_serve(&mut self, from: Option<Lsn>) -> Result<()> {
-        if let Some(from) = from {
-            self.requests.push_back(Scan { tag: TAG, from, limit: None, txn: None }.into());
-            return Ok(());
-        }
-        self.replay_backlog()?;
-        if let Phase::Recovering(mut recovery) = std::mem::replace(&mut self.phase, Phase::Serving)
-        {
-            let unfinished = recovery.finish()?;
-            let undecided = recovery.in_doubt.values().filter_map(|txn| txn.first).collect();
-            self.writer = Writer::new(recovery.next, undecided, unfinished);
-            self.values = recovery.values;
-            recovery.in_doubt.into_iter().try_for_each(|(txn, part)| self.restore(txn, part))?;
-            self.recover_events();
-            self.recover_results();
-            self.requests.push_back(Ready {}.into());
-            if recovery.checkpoint_wanted {
-                self.writer.want_checkpoint();
-            }
-        }
-        Ok(())
-    }
-
     /// The entries under a prefix that are committed, or that a transaction has written.
     fn stored_or_pending(&self, prefix: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
         let stored = self.values.walk(prefix).take_while(move |(key, _)| key.starts_with(prefix));
@@ -396,38 +348,6 @@ impl Machine {
         let pending = writes.filter(move |(key, _)| key.starts_with(prefix));
         let pending = pending.filter_map(|(key, value)| Some((&key[..], value.as_deref()?)));
         stored.map(|(key, value)| (key, value.as_slice())).chain(pending)
-    }
-
-    /// Read locks need not come back: a transaction that has voted reads nothing new.
-    fn restore(&mut self, txn: TxnId, InDoubt { writes, adds, first }: InDoubt) -> Result<()> {
-        let owners: Vec<_> = writes.keys().filter_map(owner_of).collect();
-        let written = writes.keys().chain(&owners).map(|key| (key, Mode::Exclusive));
-        if !written.chain(adds.keys().map(|key| (key, Mode::Add))).all(|(key, mode)| {
-            planted!("locks-not-retaken") || self.locks.try_acquire(txn, key.clone(), mode)
-        }) {
-            return Err(Error::Unrecoverable(format!("{txn} shares a key with another in doubt")));
-        }
-        let mut redo = Redo::default();
-        redo.first = first;
-        let growth_bytes =
-            writes.iter().map(|(key, value)| entry_bytes(key.len(), value.as_deref())).sum();
-        self.growth_bytes += growth_bytes;
-        let claimed = writes.keys().chain(adds.keys()).cloned().chain(owners).collect();
-        let part = Part {
-            writes,
-            claimed,
-            growth_bytes,
-            redo,
-            late: true,
-            voted: true,
-            ..Part::default()
-        };
-        self.parts.insert(txn, part);
-        for (key, additions) in adds {
-            count_of(self.values.get(&key)).map_err(spoiled)?;
-            additions.into_iter().for_each(|addition| self.note_add(txn, &key, addition));
-        }
-        Ok(())
     }
 
     fn join(&mut self, invoke: &Invoke) {
@@ -470,16 +390,19 @@ impl Machine {
             if committed {
                 let value =
                     plus(self.values.get(&key), sum).expect("it was a counter, and is locked");
+                self.bookmarks.note_change(&self.values, &key);
                 self.values.set(&key, Some(Value::Shared(&value)));
             }
         }
         if committed {
             for (key, value) in part.writes {
                 self.writer.note_commit(&key);
+                self.bookmarks.note_change(&self.values, &key);
                 self.values.set(&key, value.as_ref().map(Value::Shared));
             }
         }
         self.writer.retire(&part.redo);
+        self.bookmarks.note_end(part.redo.records.len(), part.redo.written_bytes);
         self.ranges.release(txn, part.claimed);
         self.further_waits.release(txn);
         self.locks.release(txn);
@@ -500,20 +423,27 @@ impl Machine {
     }
 
     fn give_turn(&mut self) {
+        if self.bookmarks.wants_force() && self.writer.is_idle() {
+            self.writer.want_turn(Turn::Bookmark);
+        }
         while let Some(turn) = self.writer.poll_turn() {
             match turn {
+                Turn::Bookmark => {}
                 Turn::Checkpoint => {
                     self.writer.write_chunk(&self.values, &self.escrow, &mut self.requests)
                 }
                 Turn::Transaction(txn) => {
                     let Some(part) = self.parts.get_mut(&txn) else { continue };
                     self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
-                    self.writer.force(&mut self.requests);
                     if part.redo.backlog_bytes() > 0 {
                         self.writer.want_turn(turn);
                     }
                     self.cleared.push_back(Hurdle::Log(txn));
                 }
+            }
+            self.writer.force(&mut self.requests);
+            if self.bookmarks.are_given {
+                self.bookmarks.expect(self.place());
             }
         }
     }

@@ -27,7 +27,7 @@ impl Rig {
         rig
     }
 
-    fn add_to(&mut self, txn: u64, key: &Bytes, addition: Addition) -> Answer {
+    pub(super) fn add_to(&mut self, txn: u64, key: &Bytes, addition: Addition) -> Answer {
         self.tell(Invoke { txn: id(txn), age: txn, ..Invoke::default() });
         let step = self.machine.add(Duration::ZERO, id(txn), key, addition);
         self.serve_requests();

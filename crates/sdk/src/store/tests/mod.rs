@@ -1,5 +1,6 @@
 //! The machine against a log in memory, with every step under the test's control.
 
+mod bookmarks;
 mod counters;
 mod events;
 mod further_waits;
@@ -30,6 +31,9 @@ struct Rig {
     committed: BTreeSet<TxnId>,
     is_standby: bool,
     forcing: bool,
+    /// How many records the last force came after, and how many the machine has scanned.
+    force_covers: usize,
+    scanned: usize,
     now: Duration,
     /// The wall clock at the last request for the store itself.
     unix_ms: u64,
@@ -70,6 +74,8 @@ impl Rig {
             committed,
             is_standby,
             forcing: false,
+            force_covers: 0,
+            scanned: 0,
             now: Duration::ZERO,
             unix_ms: 0,
             to_detector: Vec::new(),
@@ -123,18 +129,21 @@ impl Rig {
                     self.tell(Attached { tag, tail: self.tail, next, in_doubt });
                 }
                 Request::Scan(local::Scan { tag, from, .. }) => {
-                    let records = self.log.iter().skip(from as usize).take(2).cloned().collect();
-                    self.tell(Scanned {
-                        tag,
-                        records,
-                        next: Some(from + 2).filter(|&at| at < next),
-                    });
+                    let records =
+                        Vec::from_iter(self.log.iter().skip(from as usize).take(2).cloned());
+                    self.scanned += records.len();
+                    let page =
+                        Scanned { tag, records, next: Some(from + 2).filter(|&at| at < next) };
+                    self.machine.handle_notice(&page.into()).unwrap();
                 }
                 Request::Write(local::Write { lsn, txn, data }) => {
                     assert_eq!(lsn, next);
                     self.log.push(LogRecord { lsn, txn, data, aborted: false });
                 }
-                Request::Force(_) => assert!(!std::mem::replace(&mut self.forcing, true)),
+                Request::Force(_) => {
+                    assert!(!std::mem::replace(&mut self.forcing, true));
+                    self.force_covers = self.log.len();
+                }
                 Request::Deadlock(message) => self.to_detector.extend(message.kind),
                 Request::MoveTail(tail) => self.tail = tail.lsn,
                 Request::Ballot(ballot) => _ = self.voted.insert(ballot.txn, ballot.vote()),

@@ -158,6 +158,20 @@ impl fmt::Debug for Values {
     }
 }
 
+/// A set of keys, packed as tightly.
+#[derive(Default)]
+pub(super) struct Keys(Values);
+
+impl Keys {
+    pub fn insert(&mut self, key: &[u8]) {
+        self.0.set(key, Some(Value::Packed(&[])));
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        !self.0.is_empty() && self.0.find(key).is_some()
+    }
+}
+
 /// The most that a key takes in a checkpoint, with the two lengths.
 pub(super) fn entry_bytes(key_bytes: usize, value: Option<&[u8]>) -> u64 {
     value.map_or(0, |value| (key_bytes + value.len() + 8) as u64)
