@@ -14,7 +14,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
-|  | [A service whose disk is full is restarted at doubling intervals for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
@@ -42,7 +41,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
-|  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
@@ -193,6 +191,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [During a slow start, a cycle beside cut links could stand for over 3 s](cycles-beside-cuts-in-a-lull.md) | fixed |
 | W5 | [With default settings, one real cycle in twenty ended as `conflict`](cycles-ended-as-conflict.md) | fixed |
 |  | [A restart of a daemon kept the followers from completing a handover whose leader was lost](daemon-restart-in-an-unannounced-handover.md) | fixed |
+|  | [A daemon's restart makes each of its stores replay all its data, although their processes have lived on](daemon-restart-replays-living-stores.md) | fixed |
 |  | [A record could rot on one running host after another, until no copy was left](damage-gathers-unnoticed.md) | fixed |
 |  | [Damage to a log's last forces passed for a torn tail, although its mirror had them](damaged-force-passed-for-a-torn-tail.md) | fixed |
 |  | [One damaged manifest ended a series of backups](damaged-old-cut-stops-all-backups.md) | fixed |
@@ -288,6 +287,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H3 | [A disk that filled once stayed full for ever, although most of it was garbage](full-for-ever.md) | fixed |
 | H3 | [A guardian that had filled its disk during a checkpoint stayed full after that was complete](full-guardian-never-heard-the-tail.md) | fixed |
 | H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](full-network.md) | fixed |
+|  | [A service whose disk is full is restarted at doubling intervals for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | fixed |
 |  | [A server that filled a sweep could have the callers of other servers aborted](full-sweep-turned-bystanders-away.md) | fixed |
 |  | [A backup whose disk was full never deleted its expired cuts](full-vault-is-never-pruned.md) | fixed |
 |  | [A setting that a function makes for one transaction lasts for the proxy's whole session if that function also has a RESET of it, so the next transaction sees another tenant's rows.](functions-local-setting-outlives-its-commit.md) | fixed |
@@ -879,6 +879,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A server that restarted during a checkpoint never heard its end](restart-during-a-checkpoint-hears-no-end.md) | fixed |
 |  | [A host that restarts in the middle of an upgrade passes for moved until its next restart](restart-during-an-upgrade.md) | fixed |
 |  | [After a server's restart, its redo could fill a small disk again](restart-forgot-the-checkpoints-size.md) | fixed |
+|  | [A store needs up to 2.7 times its running memory to restart, so one that only just fits may never start](restart-needs-much-more-memory.md) | fixed |
+|  | [A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved](restarted-standby-forgets-the-higher-limit.md) | fixed |
+|  | [A named store that is restarted at once stays away for its whole replay, although a standby has it in memory](restarted-store-keeps-its-standby-waiting.md) | fixed |
 |  | [A store that is full of idempotent results stays full for ever if it restarts more often than its keys last](restarts-keep-expired-keys-for-ever.md) | fixed |
 |  | [A cleaner that had come to rest could spin](resting-cleaner-spins.md) | fixed |
 |  | [The manual's restore drill does not start if the cluster has its own service named `billing`](restore-drill-fails-on-a-service-named-billing.md) | fixed |
@@ -1008,6 +1011,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [In a fleet of five, `status` and the manual advised a `fleet reopen` that is refused](small-fleet-is-told-to-reopen.md) | fixed |
 | H1 | [A fleet of six hosts or fewer whose network was full stayed down under its usual load](small-fleet-on-a-full-network.md) | fixed |
 |  | [One user with many small servers could have the callers of another's larger server aborted](small-servers-turned-bystanders-away.md) | fixed |
+|  | [Small updates of a large store make every daemon of its group several times as large as the store](small-updates-swell-every-daemon.md) | fixed |
 |  | [The manual says that a request may be any bytes, but one prefix is refused](some-requests-cannot-be-sent.md) | fixed |
 |  | [Parallel parts that each check a key and then increment it are vetoed even under `transact`](sound-parallel-work-is-vetoed-for-good.md) | fixed |
 |  | [A replica filled a gap from spares although the holder only had yet to find the record](spares-taken-during-a-readback.md) | fixed |
