@@ -17,6 +17,9 @@ use amalgam_wire::Reason;
 const REASONS: [Reason; 5] =
     [Reason::Conflict, Reason::Overload, Reason::Deadlock, Reason::Failure, Reason::Timeout];
 
+/// A key is cool if the hottest is used at least so many times as often.
+const COOL_DIVISOR: usize = 10;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A trace to play instead of the standard mix
@@ -103,11 +106,35 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     rows(&trace, &stories, u64::MAX).into_iter().for_each(|row| row.print("all"));
     let slowest = stories.iter().map(|story| story.slowest_decision).max().unwrap_or_default();
     println!("the slowest decision took {} ms", slowest.as_millis());
+    print_contention(&trace, &stories);
     print_waits_and_cycles(&trace, &stories);
     for (name, count) in counters.into_iter().filter(|&(_, count)| args.counters && count > 0) {
         println!("{name:<32} {:>9.3}", count as f64 / stories.len() as f64);
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// What the busy keys cost those who do not want them, and how long a refusal takes.
+fn print_contention(trace: &Trace, stories: &[Story]) {
+    let mut uses = BTreeMap::<_, usize>::new();
+    for op in trace.transactions.iter().flat_map(|it| ops(&it.steps)) {
+        *uses.entry((op.host, op.service, &op.key)).or_default() += 1;
+    }
+    let cool_max = uses.values().max().map_or(0, |most| most / COOL_DIVISOR);
+    let mut latencies = Vec::new();
+    for (it, story) in trace.transactions.iter().zip(stories) {
+        if let Some((at_us, Ending::Done)) = story.end
+            && ops(&it.steps).all(|op| uses[&(op.host, op.service, &op.key)] <= cool_max)
+        {
+            latencies.push(at_us - it.at_us);
+        }
+    }
+    let (count, p99) = (latencies.len(), percentile(&mut latencies, 99));
+    println!("{count} commits used only cool keys: p99 {p99} ms");
+    let refusals = stories.iter().flat_map(|it| &it.refusals);
+    let mut took = Vec::from_iter(refusals.map(|it| it.as_micros() as u64));
+    let [p50, p99] = [50, 99].map(|percent| percentile(&mut took, percent));
+    println!("a refusal took {p50} ms, or {p99} at p99");
 }
 
 /// Those of `--waits` and `--cycles`, which the table leaves out.

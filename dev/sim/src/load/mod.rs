@@ -64,6 +64,8 @@ pub struct Story {
     pub end: Option<(u64, Ending)>,
     /// When each try aborted, and why.
     pub aborts: Vec<(u64, Reason)>,
+    /// How long each try took that ended as `overload`.
+    pub refusals: Vec<Duration>,
     /// How long its tries waited to begin, in all.
     pub held_back: Duration,
     /// The longest that a try waited for the answer to its request to commit.

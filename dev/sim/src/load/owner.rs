@@ -185,6 +185,10 @@ impl Owner {
         } else if let Some(walk) = it.walk {
             cx.send(Cancel { txn: walk.txn });
         }
+        if ending == Err(Reason::Overload) {
+            let story = &mut self.place.borrow_mut().entries[it.index].story;
+            story.refusals.push(cx.now.since(it.asked_at));
+        }
         match ending {
             Ok(ending) => self.place.borrow_mut().end(cx.now, it.index, ending),
             Err(reason) => self.place.borrow_mut().abort(cx.now, it.index, reason),
