@@ -1,5 +1,7 @@
 # One cap, and a slow start with one variable
 
+> The slow start was replaced by [one window](one-window.md). The cap stands, and now has [a line](lines.md).
+
 ## The problem
 Overload control had twelve mechanisms, 1,726 lines and 69 constants, and reached into the transaction table and the detector. After [the commit was rebuilt](one-force.md), three of its tests failed:
 hot keys took seconds to recover from a pause, owners past the keys' limit waited over a second for a first answer, and cycles were late on slow processors with no load at all.

@@ -11,7 +11,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
 |  | [Calls that are made in turn are vetoed as parallel if a third is outstanding meanwhile](calls-in-turn-beside-a-slow-one-are-vetoed.md) | open |
 |  | [A host that is cut off during its roll call stops without need if its guardians change members meanwhile](comparing-host-that-misses-a-move-stops.md) | open |
-|  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
@@ -26,12 +25,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A call that starts beside a running one is vetoed for a key that an earlier, finished call has used](late-joining-call-clashes-with-an-earlier-one.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
-|  | [A stall at hot keys can turn away owners that do not retry, if its backlog lasts for over a second, or if the keys are PostgreSQL's](long-stall-turns-owners-away.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | open |
-|  | [A lock serves waiters that are older than the head of its queue in order of arrival, so the oldest can come last](older-waiter-is-served-after-a-younger.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
@@ -44,11 +41,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
-|  | [Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it](small-fleet-recovers-slowly-from-a-full-network.md) | open |
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
 |  | [Wiping a survivor just after `fleet reopen` can stall the group](survivor-wiped-in-the-next-epoch.md) | open |
 |  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | open |
-|  | [After a slow spell, the backlog of the hottest keys can last for tens of seconds](wide-fleet-jams-on-slow-machines.md) | open |
 |  | [400 daemons that share four cores need 10 to 19 s to open after a reboot of all](wide-reboot-on-few-cores.md) | open |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | open |
 |  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | bound |
@@ -176,6 +171,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that kept crashing could stop cleaning its log for good](crash-loop-stopped-cleaning.md) | fixed |
 |  | [Beside a crowd of other knots, everybody in a queue was aborted for one cycle through it](crowd-of-knots-turned-a-queue-away.md) | fixed |
 |  | [A large report made all its quick searches in one turn of the event loop](crowd-of-searches.md) | fixed |
+|  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | fixed |
 |  | [Hosts with many long waits all pinged in the same moment, and so kept their slow starts low](crowds-were-pinged-in-step.md) | fixed |
 |  | [Through the PostgreSQL proxy, a driver's cursor outlives `ROLLBACK TO` its savepoint, and gives rows that were rolled back.](cursor-outlives-its-savepoint.md) | fixed |
 |  | [A cut that was dated in the future stopped all pruning](cut-from-the-future-stops-pruning.md) | fixed |
@@ -504,6 +500,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If most hosts of a group set damaged logs aside at once, the group waits until files are mended by hand](logs-set-aside-together-wait.md) | fixed |
 |  | [The relay deletes events that a stream beyond a leaf node's link has lost](lone-nats-server-is-taken-to-have-the-stream.md) | fixed |
 |  | [After a very long field, a turn with a small input can allocate megabytes](long-field-costs-a-later-turn.md) | fixed |
+|  | [A stall at hot keys can turn away owners that do not retry, if its backlog lasts for over a second, or if the keys are PostgreSQL's](long-stall-turns-owners-away.md) | fixed |
 |  | [When the round trip to a majority rose by 125 ms, almost nothing began for 20 s](longer-round-trip-stops-all-begins.md) | fixed |
 |  | [A sweep counted a knot again in each look, and turned its members away within the limit](looks-counted-the-same-waits-twice.md) | fixed |
 |  | [The last copy of a commit was dropped in silence after a reopening if its log was damaged further back](loose-commit-dropped-after-a-reopening.md) | fixed |
@@ -555,6 +552,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A store of 0.3.0 lets a newer owner overwrite what its own task has just changed](old-store-misses-an-owner-beside-its-task.md) | fixed |
 | H16 | [On a busy host, a transaction could wait over 5 s to begin while newer ones passed it](old-waiters-begin-last.md) | fixed |
 |  | [During an upgrade, an owner of the earlier release misreads an idempotent request's result](older-owner-misreads-a-saved-result.md) | fixed |
+|  | [A lock serves waiters that are older than the head of its queue in order of arrival, so the oldest can come last](older-waiter-is-served-after-a-younger.md) | fixed |
 |  | [If a transaction aborted before a request's response, the PostgreSQL proxy refused that process's unmarked writes: for 10 s, or until it ended](one-abort-refuses-a-programs-other-writes.md) | fixed |
 |  | [After one joined request aborts, the proxy refuses unrelated writes on that pooled connection until `--timeout` has passed or it joins again.](one-abort-stops-plain-writes-for-a-minute.md) | fixed |
 |  | [Word that one damaged record was needless let the cleaner erase the last copy of another](one-answer-wrote-off-every-hole.md) | fixed |
@@ -906,6 +904,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A run that resumed could outrank another copy of its host by chance, and lose that copy's commits](resumption-steps-over-a-copy.md) | fixed |
 |  | [`retire` on a new standby deleted the service's data](retire-on-a-standby.md) | fixed |
 |  | [The retries of hot keys kept a jam up long after its cause](retries-of-hot-keys-kept-a-jam-up.md) | fixed |
+|  | [At a key with a steady crowd, some owners ran out of patience while later ones committed](retries-starved-at-a-steady-key.md) | fixed |
 |  | [The retry of Rust's `transact` commits the lost update that its first try was vetoed for](retry-commits-the-race-of-futures.md) | fixed |
 |  | [The retry of a blocking Python owner commits the lost update of its one greenlet or thread](retry-loses-the-update-of-an-owners-greenlet.md) | fixed |
 |  | [With six replicas, a second use of an added host's first disk beside two lost disks could lose commits](reused-founder-hides-lost-disks-of-six.md) | fixed |
@@ -1010,6 +1009,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H3 | [Hosts with small disks stayed full at rest](small-disks-stayed-full-at-rest.md) | fixed |
 |  | [In a fleet of five, `status` and the manual advised a `fleet reopen` that is refused](small-fleet-is-told-to-reopen.md) | fixed |
 | H1 | [A fleet of six hosts or fewer whose network was full stayed down under its usual load](small-fleet-on-a-full-network.md) | fixed |
+|  | [Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it](small-fleet-recovers-slowly-from-a-full-network.md) | fixed |
 |  | [One user with many small servers could have the callers of another's larger server aborted](small-servers-turned-bystanders-away.md) | fixed |
 |  | [Small updates of a large store make every daemon of its group several times as large as the store](small-updates-swell-every-daemon.md) | fixed |
 |  | [The manual says that a request may be any bytes, but one prefix is refused](some-requests-cannot-be-sent.md) | fixed |
@@ -1133,6 +1133,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A ward that had made way deposed every successor, and one slow disk could make it give way](ward-that-made-way-deposes-every-successor.md) | fixed |
 |  | [A host that was rebuilding its log could stay closed for ever](ward-with-a-gap-never-led.md) | fixed |
 | H8 | [One transaction with very many calls stopped its callee's daemon](wide-calls.md) | fixed |
+|  | [After a slow spell, the backlog of the hottest keys can last for tens of seconds](wide-fleet-jams-on-slow-machines.md) | fixed |
 | H8 | [Two transactions that waited for thousands of keys stopped their host's daemon](wide-waits.md) | fixed |
 |  | [A survivor that was wiped during an interrupted reopening stalled its group until the last resort](wiped-survivor-stalls-its-group.md) | fixed |
 |  | [An idle log was not trimmed if work had come just after its last trim](work-after-a-trim.md) | fixed |

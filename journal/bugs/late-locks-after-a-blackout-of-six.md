@@ -21,6 +21,8 @@ That cluster committed 250 a second of the 600 that it was offered, before the f
 In the simulator, twelve hosts that are offered over twice their capacity had 1,093 of 1,587 such retries late. With those put ahead of all waiting first tries, 1,160 were, so that was not kept.
 A power loss also aborts all that waited to begin, which is 5 s of the offered load. A fleet past its capacity cannot do that in 5 s, in any order.
 
+With the one window the test still fails, for the same reason. It can pass only if a commit becomes so much cheaper that this fleet is no longer far past its capacity, or if waiting owners are given up.
+
 ## Tests
 `what_a_power_loss_has_aborted_on_an_overloaded_fleet_begins_again_within_five_seconds` is expected to fail. On real processes, run
 `scripts/audit --seed 21 --only blackout_leaves_one_of_six_down`

@@ -1,8 +1,5 @@
 ---
-state: open
-kind: hang
-note: >
-  0.2.0 carried that load.
+state: fixed
 ---
 # Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it
 
@@ -27,7 +24,8 @@ So it is a regression since 0.2.0, and no matter of one seed. It needs no cut ei
 There the fleet now commits about three quarters of its load and refuses the rest, for as long as it was played. That points to the slow start's rules. Which one is not known.
 
 ## The fix
-None yet.
+The slow start is gone. After a jam, [the one window](../one-window.md) shrinks until the queue has gone, and a queue that it can still shorten never becomes the usual round trip.
+A first version lacked that last rule and failed in the same way: the standing queue became usual, proofs came late, and their extra packets kept the network full. The slow start forgot its quickest round trip likewise, so that probably was the cause.
 
 ## Tests
-`six_hosts_with_guardians_recover_from_a_full_network_of_4000_packets_a_second` is expected to fail. It was one of four cases of `small_fleets_and_those_without_guardians_recover_from_a_full_network`, and has the same load and limits. Its one seed began to pass after an unrelated change, so it now plays that one and seven more.
+`six_hosts_with_guardians_recover_from_a_full_network_of_4000_packets_a_second`, with eight seeds. It also passed with each of four of the window's constants changed by half or more.

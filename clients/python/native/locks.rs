@@ -45,11 +45,11 @@ impl LockTable {
         exclusive: bool,
     ) -> PyResult<Option<Hurdle>> {
         let (txn, key, mode) = (txn_of(txn), bytes_of(key)?, mode_of(exclusive));
-        let (now, marks) = (self.outbox.now(), Some(marks).into());
-        if self.table.turns_away(now, txn, &key, mode, marks) {
-            return Err(Overload::new_err("a lock's queue is too long"));
+        let (now, rank) = (self.outbox.now(), Rank { age, marks: Some(marks).into() });
+        if let Some(abort) = self.table.refusal(now, txn, rank, &key, mode) {
+            return Err(Overload::new_err(abort.detail));
         }
-        Ok(match self.table.acquire(now, txn, Rank { age, marks }, key, mode) {
+        Ok(match self.table.acquire(now, txn, rank, key, mode) {
             Acquired::Granted => None,
             Acquired::Waiting(ticket) => Some(Hurdle(store::Hurdle::Lock(txn, ticket))),
         })

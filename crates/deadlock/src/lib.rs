@@ -183,7 +183,7 @@ impl Detector {
             Some(to_detector::Kind::Checked(checked)) => {
                 self.checks.handle_checked(session, checked, &mut self.post);
             }
-            None => {}
+            Some(to_detector::Kind::Invite(_)) | None => {}
         }
         Vec::new()
     }

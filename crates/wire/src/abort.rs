@@ -4,7 +4,20 @@ use std::fmt;
 
 use crate::{Abort, Answer, CallResult, HostId, Reason};
 
+/// The detail is all of an abort that every SDK passes on, so it says this.
+const IN_LINE: &str = "a lock's queue is too long, so a retry waits for its turn";
+
 impl Abort {
+    /// The refusal of a lock that will invite the retry.
+    pub fn in_line() -> Self {
+        Self::new(Reason::Overload, IN_LINE)
+    }
+
+    /// Whether it is [such a refusal](Self::in_line).
+    pub fn is_in_line(&self) -> bool {
+        self.reason() == Reason::Overload && self.detail == IN_LINE
+    }
+
     /// An abort with no cycle attached.
     pub fn new(reason: Reason, detail: impl Into<String>) -> Self {
         Self { reason: reason.into(), detail: detail.into(), ..Self::default() }

@@ -32,6 +32,9 @@ pub struct Args {
     /// How many replicas each log has [default: 6, or 4 with fewer hosts]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     replicas: Option<u32>,
+    /// Play it with `machines_are_never_rolled_back`
+    #[arg(long)]
+    never_rolled_back: bool,
     /// Between two hosts, without the tail
     #[arg(long, default_value_t = 1.5)]
     round_trip_ms: f64,
@@ -84,6 +87,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     let ms = |ms: f64| Duration::try_from_secs_f64(ms / 1000.0);
     let conditions = Conditions {
         replicas: args.replicas.unwrap_or(replicas_default(trace.header.hosts.into())),
+        never_rolled_back: args.never_rolled_back,
         round_trip: ms(args.round_trip_ms)?,
         tail: ms(args.tail_ms)?,
         packets_per_second: args.packets,

@@ -11,6 +11,7 @@ use amalgam_sim::load::{Conditions, Ending, Overheads, play};
 fn conditions(cores: u32) -> Conditions {
     Conditions {
         replicas: 4,
+        never_rolled_back: false,
         round_trip: Duration::from_micros(500),
         tail: Duration::from_millis(2),
         packets_per_second: None,

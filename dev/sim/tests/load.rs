@@ -16,6 +16,7 @@ fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobod
     let ms = Duration::from_millis;
     let conditions = Conditions {
         replicas: 4,
+        never_rolled_back: false,
         round_trip: ms(3),
         tail: ms(20),
         packets_per_second: None,
@@ -57,6 +58,7 @@ fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (
     let ms = Duration::from_millis;
     let conditions = Conditions {
         replicas,
+        never_rolled_back: false,
         round_trip: ms(1),
         tail: ms(0),
         packets_per_second: None,
@@ -123,6 +125,7 @@ fn pause_at_hot_keys(speed: u32, seed: u64) {
     let ms = Duration::from_millis;
     let conditions = Conditions {
         replicas: 4,
+        never_rolled_back: false,
         round_trip: Duration::from_micros(1500) / speed,
         tail: ms(8) / speed,
         packets_per_second: None,
@@ -220,7 +223,7 @@ fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_t
             let is_in_time = story.slowest_decision < Duration::from_secs(5);
             assert!(is_in_time, "{}: {story:?}", transaction.id);
         }
-        assert!(counters["slow_start_rounds"] > 0, "the network was never full");
+        assert!(counters["full_network_epochs"] > 0, "the network was never full");
     }
 }
 
@@ -250,9 +253,7 @@ fn small_fleets_and_those_without_guardians_recover_from_a_full_network() {
     recover_from_a_full_network(&[0, 1, 3], 1);
 }
 
-// Known issue: journal/bugs/small-fleet-recovers-slowly-from-a-full-network.md
 #[test]
-#[should_panic(expected = "commits in the last 6 s")]
 fn six_hosts_with_guardians_recover_from_a_full_network_of_4000_packets_a_second() {
     // Some seeds pass by luck.
     (1..=8).for_each(|seed| recover_from_a_full_network(&[2], seed));
@@ -315,7 +316,7 @@ fn hosts_without_guardians_do_not_take_their_idle_time_for_a_queue() {
         };
         let (_, counters) =
             play(&workload.trace().collect(), Conditions { replicas: 1, ..wide(None) }, 1);
-        assert_eq!(counters.get("slow_start_rounds"), None, "{hosts} hosts");
+        assert_eq!(counters.get("full_network_epochs"), None, "{hosts} hosts");
     }
 }
 
@@ -325,7 +326,7 @@ fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
         let (hottest_rate, faults) = (5.0, vec![fault.parse().unwrap()]);
         let workload = Workload { hottest_rate, faults, ..Workload::new(48, 2, 100.0, 10.0, 1) };
         let (_, counters) = play(&workload.trace().collect(), wide(None), 1);
-        assert_eq!(counters.get("slow_start_rounds"), None, "{fault}");
+        assert_eq!(counters.get("full_network_epochs"), None, "{fault}");
     }
 }
 
@@ -372,6 +373,7 @@ fn a_crowd_of_idle_waits_costs_few_packets() {
 fn wide(packets_per_second: Option<u32>) -> Conditions {
     Conditions {
         replicas: 4,
+        never_rolled_back: false,
         round_trip: Duration::from_micros(1500),
         tail: Duration::ZERO,
         packets_per_second,
@@ -658,9 +660,7 @@ fn five_seconds_after_a_slow_spell_the_retries_of_hot_keys_delay_no_other_work()
     assert!(after < 3 * before, "the median is {after} µs, and was {before}");
 }
 
-// Known issue: journal/bugs/wide-fleet-jams-on-slow-machines.md
 #[test]
-#[should_panic(expected = "the hottest keys still have a backlog")]
 fn five_seconds_after_a_slow_spell_even_the_hottest_keys_are_prompt_again() {
     let [before, after] = around_a_slow_spell(99);
     assert!(before < 500_000, "p99 was {before} µs to begin with");
@@ -709,9 +709,7 @@ fn what_a_power_loss_has_aborted_on_an_overloaded_fleet_begins_again_within_five
     assert!(late.is_empty(), "{} retries are late, and {} in time", late.len(), prompt.len());
 }
 
-// Known issue: journal/bugs/long-stall-turns-owners-away.md
 #[test]
-#[should_panic(expected = "owners are turned away")]
 fn a_long_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
     let faults = vec!["slow_disk@1s+2s:0-15/100ms".parse().unwrap()];
     let workload = Workload { retries: 0, faults, ..Workload::new(16, 6, 800.0, 4.0, 1) };

@@ -1,7 +1,14 @@
 //! Joins [overload control](crate::overload) to the rest of the host.
 
+use amalgam_wire::{Marks, TxnId, peer::Blocking};
+
 use super::Host;
-use crate::{overload::Signals, replica::Standing};
+use crate::{
+    Recipient,
+    context::Context,
+    overload::{Admission, Signals},
+    replica::Standing,
+};
 
 impl Host {
     /// Gives the next request its turn to begin. False if none may have it now.
@@ -53,8 +60,23 @@ impl Host {
             awaited_since,
         };
         admission.flush(cx.now, &signals, || cx.peers.take_answers(cx.now), &mut cx.out);
-        cx.strain.is_network_full = admission.is_network_full();
+        cx.strain.is_network_full = admission.is_network_full(cx.now);
         cx.strain.round_trip = admission.round_trip();
         cx.strain.queueing = admission.queueing();
+    }
+}
+
+/// A server of this host has room for the retries of these tries.
+pub(super) fn pass_on_invitations(cx: &mut Context, admission: &mut Admission, txns: &[TxnId]) {
+    for &txn in txns {
+        cx.out.count("retries_invited");
+        if txn.birth == cx.config.host {
+            admission.handle_invitation(cx.now, txn);
+        } else if txn.birth < cx.config.placement.hosts()
+            && !cx.peers.is_down(cx.now, txn.birth)
+            && cx.out.reserve(Recipient::Peer(txn.birth), 0)
+        {
+            cx.send(txn.birth, Blocking { txn, marks: Marks::INVITED.into() });
+        }
     }
 }

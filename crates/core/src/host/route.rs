@@ -234,6 +234,11 @@ impl Host {
                     let has_joined = |txn| txns.table().has_joined(txn, server);
                     cx.marks.handle_report(cx.now, cx.config.host, report, has_joined);
                 }
+                if let Some(to_detector::Kind::Invite(invite)) = &request.kind
+                    && cx.servers.of(session).is_some()
+                {
+                    super::admit::pass_on_invitations(cx, admission, &invite.txns);
+                }
                 let view = View { txns: txns.table(), servers: &cx.servers };
                 for txn in detector.handle_request(cx.now, session, request, &view) {
                     cx.out.count("waits_turned_away");
@@ -284,7 +289,9 @@ impl Host {
                 txns.handle_message(&mut cx.for_txns(), from, message);
             }
             Message::Blocking(blocking) => {
-                if txns.table().age(blocking.txn).is_some() {
+                if Marks::from(blocking.marks).contains(Marks::INVITED) {
+                    admission.handle_invitation(cx.now, blocking.txn);
+                } else if txns.table().age(blocking.txn).is_some() {
                     cx.marks.add(blocking.txn, blocking.marks.into());
                 }
             }

@@ -10,7 +10,7 @@ use amalgam_wire::{
     peer::{Ping, Pong},
 };
 
-use super::slow_start::ROUND;
+use super::delays::RoundTrips;
 use crate::{Outbox, Time};
 
 #[derive(Default)]
@@ -26,7 +26,7 @@ pub(super) struct Pings {
 impl Pings {
     pub fn send(&mut self, now: Time, peer: HostId, out: &mut Outbox) {
         if now >= self.next_at {
-            self.next_at = now + ROUND / 2;
+            self.next_at = now + RoundTrips::EPOCH / 2;
             let nearest = self.nearest.map(|(host, _)| host).filter(|&it| it != peer);
             for host in nearest.into_iter().chain([peer]) {
                 out.send(host, Ping { sent_us: Some(now.0) });

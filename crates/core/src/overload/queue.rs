@@ -9,15 +9,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use amalgam_wire::{HostId, Marks, NEVER_BEGUN, local::Begin};
+use amalgam_wire::{HostId, Marks, NEVER_BEGUN, TxnId, local::Begin};
+use rustc_hash::FxHashMap;
 
-use super::{limit::FEW, retries::PAUSE_MAX};
+use super::{retries::PAUSE_MAX, window::FEW};
 use crate::{SessionId, Time};
 
 /// A request that has been due for this long is backlog.
 pub(super) const FRESH: Duration = Duration::from_millis(100);
 /// Nobody passes a request that has been due for this long.
 const OVERDUE: Duration = Duration::from_secs(5);
+/// An invitation can be lost, so a retry asks again by itself after this long.
+const LINE_WAIT_MAX: Duration = Duration::from_millis(2500);
 /// A first try is looked for among so many of the newest requests.
 const LOOKS_MAX: usize = 256;
 
@@ -31,13 +34,24 @@ pub(crate) struct Request {
     pub since: Time,
     /// The host whose loss ended the last try. A retry pauses while it is away.
     pub(super) lost_host: Option<HostId>,
-    /// The last try that began was aborted as `overload`.
-    pub(super) was_turned_away: bool,
+    pub(super) line: Line,
+}
+
+/// A retry's part in the line of a lock.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Line {
+    #[default]
+    None,
+    /// Under the id of the try that was turned away.
+    Waiting(TxnId),
+    Invited,
 }
 
 #[derive(Default)]
 pub(super) struct Queue {
     requests: BTreeMap<Place, Request>,
+    /// Those that wait in a line.
+    in_line: FxHashMap<TxnId, Place>,
     arrivals: u64,
     /// How many of the backlog have begun in this epoch.
     pub backlog_begun: usize,
@@ -50,26 +64,37 @@ impl Queue {
 
     pub fn push(&mut self, due: Time, request: Request) -> Place {
         self.arrivals += 1;
+        if let Line::Waiting(txn) = request.line {
+            self.in_line.insert(txn, (due, self.arrivals));
+        }
         self.requests.insert((due, self.arrivals), request);
         (due, self.arrivals)
     }
 
+    pub fn has(&self, place: &Place) -> bool {
+        self.requests.contains_key(place)
+    }
+
     pub fn take(&mut self, place: Place) -> Option<Request> {
-        self.requests.remove(&place)
+        let request = self.requests.remove(&place)?;
+        if let Line::Waiting(txn) = request.line {
+            self.in_line.remove(&txn);
+        }
+        Some(request)
+    }
+
+    /// Makes the retry of this try due. False if it is not here.
+    pub fn invite(&mut self, now: Time, txn: TxnId) -> bool {
+        let request = self.in_line.get(&txn).copied().and_then(|place| self.take(place));
+        request.map(|it| self.push(now, Request { line: Line::Invited, ..it })).is_some()
     }
 
     pub fn push_backlog(&mut self, now: Time, request: Request) {
         self.push(backlog_end(now), request);
     }
 
-    /// Takes the request whose turn it is, and says whether it was backlog. Of a backlog that is held, only
-    /// the overdue get turns.
-    pub fn pop(
-        &mut self,
-        now: Time,
-        has_spare_room: bool,
-        is_backlog_held: bool,
-    ) -> Option<(Request, bool)> {
+    /// Takes the request whose turn it is, and says whether it was backlog.
+    pub fn pop(&mut self, now: Time, has_spare_room: bool) -> Option<(Request, bool)> {
         let mut due = self.requests.range(..=(now, u64::MAX)).map(|(&place, _)| place);
         let is_fresh = |&(due, _): &Place| due > backlog_end(now);
         let oldest = due.next()?;
@@ -80,15 +105,14 @@ impl Queue {
             && self.requests[&oldest].has_aborted()
             && let Some(place) = self.newest_first_try(now)
         {
-            return Some((self.requests.remove(&place)?, false));
+            return Some((self.take(place)?, false));
         }
-        let may_go = !is_backlog_held || waited >= OVERDUE;
-        let place = if is_fresh(&oldest) || may_go && self.backlog_begun < turns(waited) {
+        let place = if is_fresh(&oldest) || self.backlog_begun < turns(waited) {
             oldest
         } else {
-            due.next_back().filter(is_fresh).or((may_go && has_spare_room).then_some(oldest))?
+            due.next_back().filter(is_fresh).or(has_spare_room.then_some(oldest))?
         };
-        Some((self.requests.remove(&place)?, !is_fresh(&place)))
+        Some((self.take(place)?, !is_fresh(&place)))
     }
 
     fn newest_first_try(&self, now: Time) -> Option<Place> {
@@ -96,17 +120,18 @@ impl Queue {
         newest.find(|(_, it)| it.begin.age.is_none()).map(|(&place, _)| place)
     }
 
-    /// Takes the oldest of the backlog, of one session or of any.
+    /// Takes the oldest of the backlog and of those in a line, of one session or of any.
     pub fn pop_backlog(&mut self, now: Time, session: Option<SessionId>) -> Option<Request> {
-        let mut backlog = self.requests.extract_if(.., |&(due, _), it| {
-            (it.is_old(now) || due <= backlog_end(now))
+        let (&place, _) = self.requests.iter().find(|&(&(due, _), it)| {
+            (it.is_old(now) || matches!(it.line, Line::Waiting(_)) || due <= backlog_end(now))
                 && session.is_none_or(|only| only == it.session)
-        });
-        backlog.next().map(|(_, request)| request)
+        })?;
+        self.take(place)
     }
 
     pub fn extract(&mut self, is_it: impl Fn(&Request) -> bool) -> Vec<Request> {
-        self.requests.extract_if(.., |_, it| is_it(it)).map(|(_, request)| request).collect()
+        let places = Vec::from_iter(self.requests.iter().filter(|it| is_it(it.1)).map(|it| *it.0));
+        places.into_iter().filter_map(|place| self.take(place)).collect()
     }
 
     /// Whether more are due than a stall of a moment would leave.
@@ -128,6 +153,7 @@ impl Request {
         marks.set(Marks::HAS_RACED, self.begin.has_raced());
         marks.set(Marks::RETRY, self.begin.age.is_some());
         marks.set(Marks::BACKLOG, self.is_old(now));
+        marks.set(Marks::INVITED, self.line == Line::Invited);
         marks
     }
 
@@ -150,7 +176,8 @@ impl Request {
     }
 
     pub(super) fn pause_ends_by(&self) -> Time {
-        self.since + PAUSE_MAX.min(self.timeout() / 4)
+        let longest = if let Line::Waiting(_) = self.line { LINE_WAIT_MAX } else { PAUSE_MAX };
+        self.since + longest.min(self.timeout() / 4)
     }
 }
 
@@ -178,14 +205,11 @@ mod tests {
         for (tag, due_ms) in (0..100).map(|tag| (tag, 10 * tag)) {
             let begin = Begin { tag, age: (tag != 80).then_some(at(0).0), ..Begin::default() };
             let (session, since) = (SessionId(1), at(due_ms));
-            queue.push(
-                since,
-                Request { session, begin, since, lost_host: None, was_turned_away: false },
-            );
+            queue.push(since, Request { session, begin, since, lost_host: None, line: Line::None });
         }
-        assert_eq!(queue.pop(at(2000), false, false).unwrap().0.begin.tag, 0);
+        assert_eq!(queue.pop(at(2000), false).unwrap().0.begin.tag, 0);
         queue.backlog_begun = 1;
-        assert_eq!(queue.pop(at(2000), false, false).unwrap().0.begin.tag, 80);
-        assert_eq!(queue.pop(at(2000), false, false).unwrap().0.begin.tag, 1);
+        assert_eq!(queue.pop(at(2000), false).unwrap().0.begin.tag, 80);
+        assert_eq!(queue.pop(at(2000), false).unwrap().0.begin.tag, 1);
     }
 }

@@ -4,9 +4,8 @@
 //! A try that fails has used processors and locks almost like one that commits, so a crowd of retries
 //! could keep each other failing for ever. They therefore have a *budget*, which commits pay into.
 //!
-//! Without budget the backlog still gets turns, so that it does not starve. But what every host has left after a slow
-//! spell wants the same few keys. Those tries would take the processors, locks would be held for longer, and the keys
-//! would stay past their limit. So the busy hosts of a fleet share one failure of such a try in each epoch.
+//! A retry that a lock has [put in line](amalgam_wire::Abort::in_line) waits for its invitation instead, and then needs
+//! no budget, since the lock has room for it.
 
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use amalgam_wire::{Abort, HostId, NEVER_BEGUN, Reason, TxnId, local::Begin};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{limit::EPOCH, queue::FRESH};
+use super::queue::{FRESH, Line};
 use crate::Time;
 
 /// A pause lasts for up to so many times the transaction's age, and so grows with each try.
@@ -27,17 +26,15 @@ const TROUBLE_TIME: Duration = Duration::from_millis(250);
 const EARNED_BY_COMMIT: f64 = 0.1;
 /// The backlog leaves half of it to fresh retries.
 const BUDGET_MAX: f64 = 16.0;
-/// While timers are no later than this, the processors have room for tries that fail.
-const LATENESS_MAX: Duration = Duration::from_micros(500);
-/// However wide the fleet, no host waits longer for its share.
-const REST_MAX: Duration = Duration::from_secs(3);
+/// Any server may invite anybody, so these need a bound.
+const EARLY_INVITATIONS_MAX: usize = 1 << 16;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Pause {
     pub until: Time,
     /// It goes on while this host is away.
     pub lost_host: Option<HostId>,
-    pub was_turned_away: bool,
+    pub line: Line,
 }
 
 /// The abort of a try that may be repeated.
@@ -45,6 +42,7 @@ struct Setback {
     at: Time,
     reason: Reason,
     lost_host: Option<HostId>,
+    line: Line,
 }
 
 pub(super) struct Retries {
@@ -52,28 +50,19 @@ pub(super) struct Retries {
     /// By age, which is how a retry is known. The newer half comes first. Nobody says when an owner gives
     /// up, so the older half is forgotten once all its pauses are over.
     pauses: [FxHashMap<u64, Setback>; 2],
+    /// The tries whose invitations have come before their retries, in the same two halves.
+    invited: [FxHashSet<TxnId>; 2],
     older_end_by: Time,
     budget: f64,
     /// The retries under way that it has paid for.
     paid: FxHashSet<TxnId>,
-    /// When an old try was last turned away, and how long the others then rest.
-    turned_away_at: Time,
-    rest: Duration,
 }
 
 impl Retries {
     pub fn new(seed: u64) -> Self {
-        let (pauses, older_end_by, paid, turned_away_at) = Default::default();
+        let (pauses, invited, older_end_by, paid) = Default::default();
         let random = SmallRng::seed_from_u64(seed);
-        Self {
-            random,
-            pauses,
-            older_end_by,
-            budget: BUDGET_MAX,
-            paid,
-            turned_away_at,
-            rest: Duration::ZERO,
-        }
+        Self { random, pauses, invited, older_end_by, budget: BUDGET_MAX, paid }
     }
 
     pub fn can_afford(&self, is_backlog: bool) -> bool {
@@ -95,41 +84,53 @@ impl Retries {
         };
         self.budget = BUDGET_MAX.min(self.budget + earned);
         if let Some(abort) = abort {
-            if abort.reason() == Reason::Overload && now.since(Time(age)) >= PAUSE_MAX {
-                self.turned_away_at = now;
-            }
-            self.note_abort(now, age, abort);
+            let line = if abort.is_in_line() { Line::Waiting(txn) } else { Line::None };
+            self.note_abort(now, age, abort, line);
         }
     }
 
-    /// A retry that was turned away has waited in vain. The next one must rest like it.
-    pub fn note_refusal(&mut self, now: Time, age: u64, abort: &Abort) {
-        if !self.rest.is_zero() {
-            self.note_abort(now, age, abort);
+    pub fn note_invitation(&mut self, now: Time, txn: TxnId) {
+        self.forget(now);
+        if self.invited[0].len() < EARLY_INVITATIONS_MAX {
+            self.invited[0].insert(txn);
         }
     }
 
-    fn note_abort(&mut self, now: Time, age: u64, abort: &Abort) {
+    /// Also for a retry that has waited in vain to begin, so that the next one keeps its place in line.
+    pub fn note_abort(&mut self, now: Time, age: u64, abort: &Abort, line: Line) {
         let reason = match abort.reason() {
             it @ (Reason::Failure | Reason::Conflict | Reason::Overload) => it,
             // What stopped a victim or a late one is over, and the others are not tried again.
             Reason::Deadlock | Reason::Timeout | Reason::Requested | Reason::Vetoed => return,
         };
+        self.forget(now);
+        self.pauses[0].insert(age, Setback { at: now, reason, lost_host: abort.lost_host, line });
+    }
+
+    fn forget(&mut self, now: Time) {
         if now >= self.older_end_by {
             self.pauses[1] = std::mem::take(&mut self.pauses[0]);
+            self.invited[1] = std::mem::take(&mut self.invited[0]);
             self.older_end_by = now + PAUSE_MAX;
         }
-        self.pauses[0].insert(age, Setback { at: now, reason, lost_host: abort.lost_host });
     }
 
     /// The pause of a try that asks to begin on host `here`.
     pub fn take(&mut self, now: Time, here: HostId, begin: &Begin) -> Pause {
         let Some(age) = begin.age else { return Pause::default() };
         if age == NEVER_BEGUN {
-            return Pause { until: self.again(now), lost_host: Some(here), was_turned_away: false };
+            return Pause { until: self.again(now), lost_host: Some(here), line: Line::None };
         }
         let setback = self.pauses.iter_mut().find_map(|it| it.remove(&age));
-        let Some(Setback { at, reason, lost_host }) = setback else { return Pause::default() };
+        let Some(Setback { at, reason, lost_host, line }) = setback else {
+            return Pause::default();
+        };
+        if let Line::Waiting(txn) = line {
+            return match self.invited.iter_mut().any(|it| it.remove(&txn)) {
+                true => Pause { line: Line::Invited, ..Pause::default() },
+                false => Pause { until: Time(u64::MAX), lost_host, line },
+            };
+        }
         let age = at.since(Time(age));
         let longest = match reason == Reason::Failure {
             true => (AGES * age).clamp(TROUBLE_TIME, PAUSE_MAX),
@@ -138,18 +139,7 @@ impl Retries {
             false => (AGES * age).clamp(QUEUE_TIME, PAUSE_MAX),
         };
         let until = at + self.random.random_range(Duration::ZERO..=longest);
-        Pause { until, lost_host, was_turned_away: reason == Reason::Overload }
-    }
-
-    pub fn note_lateness(&mut self, lateness: Duration, hosts: u32) {
-        self.rest =
-            if lateness > LATENESS_MAX { REST_MAX.min(EPOCH * hosts) } else { Duration::ZERO };
-    }
-
-    /// Until when an old retry that was turned away pauses once more, if it must.
-    pub fn rest(&mut self, now: Time) -> Option<Time> {
-        let must_rest = now.since(self.turned_away_at) < self.rest && !self.can_afford(true);
-        must_rest.then(|| now + self.random.random_range(EPOCH..=PAUSE_MAX))
+        Pause { until, lost_host, line }
     }
 
     /// When to look again whether a lost host is back, or there is budget.

@@ -51,7 +51,7 @@ impl Strain {
     }
 
     pub fn has_spare_cpu(&self) -> bool {
-        self.lateness <= super::brake::LATENESS_MAX
+        self.lateness <= LATENESS_MAX / 3
     }
 
     pub fn is_high(&self) -> bool {

@@ -1,205 +1,152 @@
-//! A congestion window for the tries that cannot yield, so that a stall at hot keys costs them time and not their work.
+//! The admission window: how many transactions may be under way from this host. Any number, until something is short.
 //!
-//! A full lock queue turns other tries away, as a router drops a packet. It lets these in and marks them as *crowded*,
-//! as in TCP's explicit congestion notification. Their birth host then limits how many of them are under way. The rest
-//! wait to begin, in order, while they hold no locks. Without such marks there is no limit.
+//! By Little's law, the number under way is the rate times the latency. Past the capacity of the processors or the
+//! network, a greater number adds only latency, and locks are then held for longer. So the window shrinks in each
+//! *epoch* that shows a [shortage](Shortage), and grows in each other.
 //!
-//! Waiting cannot cure keys that stay past their limit, and it delays owners that want other keys. So once a request
-//! has waited for a second, the window is *suspended*, and full queues turn these tries away too.
+//! Only young transactions take a place. An older one sleeps or waits for a lock, and must not keep others out.
+//! Hundreds of hosts can fill a network with less than one transaction each. So the window can be a fraction of a place,
+//! as in Swift: that is the share of the time for which one transaction may be under way.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{mem, time::Duration};
 
 use amalgam_wire::TxnId;
 use rustc_hash::FxHashMap;
 
-use super::{
-    queue::{FRESH, Place},
-    retries::PAUSE_MAX,
-};
 use crate::Time;
 
-/// It starts with as many places as are usually taken, and at least so many.
-const FIRST_PLACES_MIN: f64 = 2.0;
-const SMOOTHING: f64 = 64.0;
-/// The places lost for a crowded try, and won for any other. So about one try in eleven is crowded.
-const DECREASE: f64 = 0.25;
-const INCREASE: f64 = 0.025;
-/// The places that a crowded try takes. This acts at once, where the window itself shrinks only by many marks.
-const CROWDED_PLACES: f64 = 4.0;
-/// More places for each second that the oldest request has waited. Otherwise the busiest hosts fall behind alone.
-const PLACES_PER_SECOND: f64 = 3.0;
-/// The limit ends once nobody waits, and no try has been crowded for this long.
-const CALM: Duration = Duration::from_millis(500);
-/// A crowded try that has not ended after this long suspends the window too.
-const JAM: Duration = Duration::from_millis(1500);
-/// So does a backlog that lasts for longer than a stall's.
-const BACKLOG_MAX: Duration = Duration::from_secs(4);
-/// A suspension ends once no such try has been turned away for this long.
-const SUSPENSION: Duration = Duration::from_secs(10);
+/// The shortest epoch. A transaction is young until the end of the next one.
+pub(super) const EPOCH: Duration = Duration::from_millis(50);
+/// So few transactions do not slow each other down.
+pub(super) const FEW: usize = 8;
+/// What the window is multiplied or divided by.
+const STEP: f64 = 1.25;
+/// The load that a host has been carrying gets places for the commits of so many epochs, which is two lifetimes of the young.
+/// So it can double its rate, however slow it is.
+const CARRIED_EPOCHS: u32 = 4;
+const CARRIED_MAX: f64 = 64.0;
+/// About how far the rate of commits looks back.
+const MEMORY: Duration = Duration::from_secs(1);
+
+/// What an epoch has shown.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Shortage {
+    None,
+    /// Nothing was measured.
+    Unknown,
+    /// Processors are busy, which may be the work of other programs. The host keeps the load that it has been carrying:
+    /// it works mostly for other hosts, and would keep its own owners waiting for seconds to save those milliseconds.
+    Mild,
+    /// Work queues for so long that the window must fall by this factor, or by a step, down to so many places.
+    Severe {
+        factor: f64,
+        least: f64,
+    },
+}
 
 #[derive(Default)]
 pub(super) struct Window {
     /// `None` while there is no limit.
     places: Option<f64>,
-    usually_taken: f64,
-    tries: FxHashMap<TxnId, Try>,
-    /// Since when each request has waited for a place, and where it is in the queue, unless it has left that.
-    waiting: VecDeque<(Time, Place)>,
-    crowded_at: Time,
-    /// Since then, the oldest request has always waited for longer than [`FRESH`].
-    backlog_since: Option<Time>,
-    suspended_until: Time,
-}
-
-struct Try {
-    /// It takes [`CROWDED_PLACES`].
-    is_crowded: bool,
-    /// After that it sleeps or is in a convoy, and must not keep others out.
-    counts_until: Time,
+    /// In two halves, the newer first.
+    young: [FxHashMap<TxnId, Time>; 2],
+    epoch_began: Time,
+    /// When the newer half of the young began, and how long the older took.
+    aged_at: Time,
+    youth: Duration,
+    /// The most that were young at once in this epoch.
+    peak: usize,
+    /// When the last to give up its place began, and for how long it had that.
+    last: (Time, Duration),
+    /// Commits, which decay over [`MEMORY`].
+    commits: f64,
 }
 
 impl Window {
-    pub fn is_suspended(&self, now: Time) -> bool {
-        now < self.suspended_until
+    /// Whether less than this share of the places is taken.
+    pub fn has_room(&self, now: Time, share: f64) -> bool {
+        self.places.is_none_or(|it| (self.running() as f64) < it * share && now >= self.opens_at())
     }
 
-    pub fn has_room(&self, now: Time) -> bool {
-        let Some(places) = self.places else { return true };
-        let mut free = places + PLACES_PER_SECOND * self.longest_wait(now).as_secs_f64();
-        self.tries.values().all(|it| {
-            free -= if it.is_crowded { CROWDED_PLACES } else { 1.0 };
-            free > 0.0
-        })
+    /// When a fraction of a place is free again.
+    pub fn opens_at(&self) -> Time {
+        let (began, took) = self.last;
+        self.places.filter(|&it| it < 1.0).map_or(Time::default(), |it| began + took.div_f64(it))
     }
 
-    pub fn push(&mut self, now: Time, request: Place) {
-        self.waiting.push_back((now, request));
+    pub fn places(&self) -> Option<f64> {
+        self.places
     }
 
-    /// The request that has waited longest, if there is room for it.
-    pub fn pop(&mut self, now: Time) -> Option<Place> {
-        let has_room = self.has_room(now);
-        self.waiting.pop_front_if(|_| has_room).map(|(_, request)| request)
+    /// Whether so few have been under way in this epoch that they have slowed nothing down.
+    pub fn is_nearly_empty(&self) -> bool {
+        self.peak <= FEW
+    }
+
+    /// Whether the load that the host has been carrying needs more than a few places.
+    pub fn carries_load(&self) -> bool {
+        self.carried() > FEW as f64
+    }
+
+    pub fn epoch_began(&self) -> Time {
+        self.epoch_began
     }
 
     pub fn note_begin(&mut self, now: Time, txn: TxnId) {
-        self.tries.insert(txn, Try { is_crowded: false, counts_until: now + FRESH });
+        self.young[0].insert(txn, now);
+        self.peak = self.peak.max(self.running());
     }
 
-    pub fn note_crowded(&mut self, now: Time, txn: TxnId) {
-        if !self.is_suspended(now) {
-            let places = self.places.unwrap_or(self.usually_taken.max(FIRST_PLACES_MIN));
-            (self.places, self.crowded_at) = (Some((places - DECREASE).max(1.0)), now);
-            self.tries.insert(txn, Try { is_crowded: true, counts_until: now + JAM });
+    pub fn note_end(&mut self, now: Time, txn: TxnId, has_committed: bool) {
+        self.commits += f64::from(has_committed);
+        if let Some(began) = self.young.iter_mut().find_map(|young| young.remove(&txn)) {
+            self.last = (began, now.since(began));
         }
     }
 
-    pub fn note_end(&mut self, now: Time, txn: TxnId, is_overload: bool) {
-        if self.tries.remove(&txn).is_none_or(|it| it.is_crowded) {
-            return;
-        }
-        if is_overload && self.is_suspended(now) {
-            self.suspended_until = now + SUSPENSION;
-        }
-        if self.places.is_none() {
-            self.usually_taken += (self.tries.len() as f64 - self.usually_taken) / SMOOTHING;
-        }
-        self.grow();
-    }
-
-    pub fn tick(&mut self, now: Time) {
-        // A host with few requests never has one that waits for long, and would feed a jam for ever.
-        let is_jammed = self.tries.values().any(|it| it.is_crowded && it.counts_until <= now);
-        let old = self.tries.extract_if(|_, it| it.counts_until <= now);
-        (0..old.count()).for_each(|_| self.grow());
-        let wait = self.longest_wait(now);
-        self.backlog_since = self.backlog_since.or(Some(now)).filter(|_| wait > FRESH);
-        let is_lasting = self.backlog_since.is_some_and(|at| now.since(at) >= BACKLOG_MAX);
-        if is_jammed || is_lasting || wait >= PAUSE_MAX {
-            if wait >= PAUSE_MAX {
-                // So many must not begin at once. Each does when its own time is up.
-                self.waiting.clear();
+    /// `was_crowded` says that a crowd has waited to begin in it.
+    pub fn end_epoch(&mut self, now: Time, shortage: Shortage, was_crowded: bool, lull: Duration) {
+        let length = now.since(mem::replace(&mut self.epoch_began, now));
+        self.commits *= (-length.div_duration_f64(MEMORY)).exp();
+        let (few, peak) = (FEW as f64, self.peak as f64);
+        let used = self.places.map_or(peak.max(1.0), |it| it.min(peak.max(1.0)));
+        // A backlog takes too few places to raise the window, since it would then slow fresh work down.
+        // But that is no reason to hold it back for those who sleep.
+        let is_held_by_sleepers = was_crowded && self.young[1].len() >= self.young[0].len().max(1);
+        let is_too_small =
+            |places: f64| places < few || 2.0 * peak >= places || is_held_by_sleepers;
+        self.places = match (shortage, self.places) {
+            (Shortage::Severe { factor, least }, _) => {
+                Some(least.max(used * factor.min(1.0 / STEP)))
             }
-            self.tries.clear();
-            (self.places, self.suspended_until) = (None, now + SUSPENSION);
-        } else if self.waiting.is_empty() && now.since(self.crowded_at) > CALM {
-            self.places = None;
+            (Shortage::Mild, places) => {
+                let least = few.max(self.carried());
+                let most = places.filter(|&it| it < few).map_or(f64::MAX, |it| it * STEP);
+                Some(least.max((used / STEP).floor()).min(most))
+            }
+            (Shortage::Unknown, places) => places,
+            // A fraction can be very small, and has further to go.
+            (Shortage::None, Some(places)) if places < 1.0 => Some(places * STEP * STEP),
+            (Shortage::None, Some(places)) if is_too_small(places) => Some(places * STEP),
+            // With no limit, the crowd would all begin at once.
+            (Shortage::None, places) => places.filter(|_| was_crowded),
+        };
+        // On a host that is far behind, every transaction would otherwise be old before its first answer.
+        if now.since(self.aged_at) >= lull {
+            self.youth = now.since(mem::replace(&mut self.aged_at, now));
+            self.young.swap(0, 1);
+            if let Some(began) = self.young[0].drain().map(|(_, began)| began).max() {
+                self.last = (began, now.since(began));
+            }
         }
+        self.peak = self.running();
     }
 
-    fn longest_wait(&self, now: Time) -> Duration {
-        self.waiting.front().map_or(Duration::ZERO, |&(since, _)| now.since(since))
+    fn carried(&self) -> f64 {
+        CARRIED_MAX.min(self.commits * (self.youth * CARRIED_EPOCHS).div_duration_f64(MEMORY))
     }
 
-    /// Places that are not used say nothing about the locks.
-    fn grow(&mut self) {
-        let most = 2.0 * (self.tries.len() + 1) as f64;
-        self.places = self.places.map(|it| if it < most { it + INCREASE } else { it });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn at(ms: u64) -> Time {
-        Time(ms * 1000)
-    }
-
-    fn crowded_with_a_waiter() -> Window {
-        let mut window = Window::default();
-        window.note_crowded(at(0), TxnId::none_at(0));
-        window.push(at(0), Place::default());
-        window
-    }
-
-    #[test]
-    fn a_request_waits_for_crowded_tries_but_not_for_sleepers() {
-        let mut window = crowded_with_a_waiter();
-        (1..10).for_each(|it| window.note_begin(at(0), TxnId::none_at(it)));
-        window.note_crowded(at(0), TxnId::none_at(1));
-        window.tick(at(400));
-        assert_eq!(window.pop(at(400)), None);
-        window.note_end(at(400), TxnId::none_at(0), false);
-        assert_eq!(window.pop(at(400)), None);
-        window.note_end(at(400), TxnId::none_at(1), false);
-        assert!(window.pop(at(400)).is_some());
-
-        window.tick(at(600));
-        (1..100).for_each(|it| window.note_begin(at(600), TxnId::none_at(it)));
-        assert!(window.has_room(at(600)), "the limit outlasts the crowd");
-    }
-
-    #[test]
-    fn a_crowded_try_that_does_not_end_suspends_the_window_although_nobody_waits() {
-        let mut window = Window::default();
-        window.note_crowded(at(0), TxnId::none_at(0));
-        window.tick(at(1500));
-        assert!(window.is_suspended(at(1500)));
-    }
-
-    #[test]
-    fn short_waits_suspend_the_window_if_they_go_on_for_four_seconds() {
-        let mut window = Window::default();
-        for ms in (0..=4000).step_by(200) {
-            assert!(!window.is_suspended(at(ms)));
-            window.push(at(ms), Place::default());
-            window.tick(at(ms + 200));
-            window.pop(at(ms + 200));
-        }
-        assert!(window.is_suspended(at(4200)));
-    }
-
-    #[test]
-    fn a_wait_of_a_second_suspends_the_window_until_refusals_have_ended() {
-        let (mut window, txn) = (crowded_with_a_waiter(), TxnId::none_at(1));
-        window.tick(at(1000));
-        window.note_crowded(at(1000), txn);
-        assert!(window.has_room(at(1000)));
-        window.note_begin(at(5000), txn);
-        window.note_end(at(5000), txn, true);
-        // This one could yield.
-        window.note_end(at(9000), TxnId::none_at(2), true);
-        assert_eq!([14_999, 15_000].map(|ms| window.is_suspended(at(ms))), [true, false]);
+    fn running(&self) -> usize {
+        self.young.iter().map(FxHashMap::len).sum()
     }
 }

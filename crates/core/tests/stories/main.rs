@@ -22,6 +22,7 @@ mod identity;
 mod implicit_votes;
 mod impostors;
 mod late_messages;
+mod lines;
 mod log_limits;
 mod lost_calls;
 mod offers;

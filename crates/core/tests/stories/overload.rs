@@ -591,7 +591,7 @@ fn a_host_without_guardians_does_not_take_a_far_peer_for_a_queue() {
                 }
             }
             while stage.next(owner).is_some() {}
-            assert_eq!(stage.counter(0, "slow_start_rounds"), 0, "{hosts} hosts, step {step}");
+            assert_eq!(stage.counter(0, "full_network_epochs"), 0, "{hosts} hosts, step {step}");
         }
     }
 }
@@ -628,7 +628,7 @@ fn nor_does_it_when_the_near_peer_fails_to_answer() {
             }
             while stage.next(owner).is_some() {}
             assert_eq!(
-                stage.counter(0, "slow_start_rounds"),
+                stage.counter(0, "full_network_epochs"),
                 0,
                 "{hosts} hosts, {silent:?}, step {step}"
             );

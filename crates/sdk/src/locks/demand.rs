@@ -3,6 +3,10 @@
 //! Waiters hold other locks, so one long queue makes more, and they keep each other long. A newcomer that finds
 //! the queue at its cap is therefore turned away, and waits for its retry while it holds nothing.
 //!
+//! The cap must be small. If a share *p* of a hot lock's holders wait for *q* turns at another, a hold takes
+//! 1 / (1 - *pq*) times as long as without. In the standard mix *p* is about 0.4, so three turns are a collapse.
+//! A lock that has a [line](super::line) is never short of waiters, so its queue has only the room that keeps it at work.
+//!
 //! A try that cannot yield would lose its work. It has one more place, and is capped only while the lock is *overloaded*. That
 //! takes a lock that has lately gone to a waiter, and either a second of falling far behind, or a long queue
 //! that would spread. A queue spreads if its waiters hold locks that others want, so the server must lately have seen a
@@ -44,6 +48,17 @@ pub(super) struct Demand {
     tidied_at: Duration,
     /// Until then, waiters may hold locks that others want.
     spreads_until: Duration,
+}
+
+/// Who is ahead of a newcomer.
+#[derive(Clone, Copy)]
+pub(super) struct Ahead {
+    /// So many turns of waiters come before its own.
+    pub turns: usize,
+    /// One of those is backlog.
+    pub has_backlog: bool,
+    /// Fresh work waits in the lock's line.
+    pub has_line: bool,
 }
 
 #[derive(Debug, Default)]
@@ -102,6 +117,11 @@ impl Demand {
         key.is_some_and(|key| std::mem::take(&mut key.is_newcomer_over_cap))
     }
 
+    /// How many turns of waiters keep this lock at work: those that it serves in a share of a period, and one at least.
+    pub fn room(&self, key: &[u8]) -> usize {
+        self.keys.get(&FxBuildHasher.hash_one(key)).map_or(1, Key::room)
+    }
+
     pub fn tidy(&mut self, now: Duration) {
         let passed = now.saturating_sub(self.tidied_at);
         if passed >= MEMORY {
@@ -110,30 +130,35 @@ impl Demand {
         }
     }
 
-    /// For a newcomer that would have to wait, with so many turns before its own.
-    pub fn turns_away(
-        &mut self,
-        now: Duration,
-        key: &[u8],
-        turns: usize,
-        has_backlog: bool,
-        marks: Marks,
-    ) -> bool {
+    /// For a newcomer that would have to wait.
+    pub fn turns_away(&mut self, now: Duration, key: &[u8], ahead: Ahead, marks: Marks) -> bool {
+        let Ahead { turns, has_backlog, has_line } = ahead;
         let can_yield = marks.contains(Marks::CAN_YIELD);
+        let mut key = self.keys.get_mut(&FxBuildHasher.hash_one(key));
+        key.iter_mut().for_each(|key| key.note_time(now));
+        let room = key.as_deref().map_or(1, Key::room);
+        if can_yield && marks.contains(Marks::INVITED) {
+            return turns > room;
+        }
         if marks.contains(Marks::BACKLOG) && (can_yield || !has_backlog) {
             return has_backlog;
         }
-        match self.keys.get_mut(&FxBuildHasher.hash_one(key)) {
+        let is_refused = match key {
             Some(key) => key.turns_away(now, turns, marks, now < self.spreads_until),
             None => (can_yield || planted!("convoy-is-turned-away")) && turns >= CAP_MIN,
-        }
+        };
+        is_refused || can_yield && has_line && turns >= room
     }
 }
 
 impl Key {
+    fn room(&self) -> usize {
+        1.max(self.served_before.max(self.period.served) / CAP_DIVISOR)
+    }
+
     fn turns_away(&mut self, now: Duration, turns: usize, marks: Marks, may_spread: bool) -> bool {
-        self.note_arrival(now);
-        let cap = CAP_MIN.max(self.served_before.max(self.period.served) / CAP_DIVISOR);
+        self.period.arrivals += 1;
+        let cap = self.room().max(CAP_MIN);
         self.is_convoy &= !marks.intersects(MET_A_QUEUE);
         let may_spread = may_spread && !self.is_convoy && marks.contains(Marks::MAY_HOLD_LOCKS);
         // Last tries too would otherwise fill the queue, and keep fresh work out.
@@ -151,7 +176,7 @@ impl Key {
         spreads && !is_paced || marks.contains(Marks::CAN_YIELD) && turns >= cap
     }
 
-    fn note_arrival(&mut self, now: Duration) {
+    fn note_time(&mut self, now: Duration) {
         if now >= self.period.began + PERIOD {
             let next = Period { began: now, arrivals: 0, served: 0 };
             let Period { began, arrivals, served } = std::mem::replace(&mut self.period, next);
@@ -168,6 +193,5 @@ impl Key {
                 }
             }
         }
-        self.period.arrivals += 1;
     }
 }

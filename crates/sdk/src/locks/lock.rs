@@ -11,7 +11,7 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::{Marks, Mode, Ticket, reports::Reports};
+use super::{Marks, Mode, Rank, Ticket, reports::Reports};
 
 /// A reader looks so far into a queue for another.
 const FRONT: usize = 16;
@@ -20,6 +20,9 @@ const SHARED_TURN: usize = 3;
 const SHARERS_PER_TURN: usize = 8;
 /// A blocker counts as this much older than it is. So it goes first, and yet nobody is passed for ever.
 const HEAD_START_US: u64 = 10_000_000;
+/// A blocker goes first, so that its own queue does not wait for the whole of this one. So does one
+/// that has waited for another lock, since that lock is likely to be wanted again.
+const GOES_FIRST: Marks = Marks::BLOCKER.union(Marks::WAITED);
 
 /// A waiter's place in the queue, which is in the order of these fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,9 +50,6 @@ pub(super) struct Lock {
     queue: BTreeMap<Place, Waiter>,
     /// How many of those wait to add.
     adders: usize,
-    /// The latest turn that a newcomer has found at the head. It never falls while anybody is queued. An old
-    /// waiter may have been given it, and victims that come back at once would then pass that one for ever.
-    least_turn: u64,
     /// The place of the last of the backlog that joined.
     backlog: Option<Place>,
     /// The detector has a copy for as long as a reported wait lasts.
@@ -176,20 +176,37 @@ impl Lock {
         }
     }
 
-    /// A blocker goes first, so that its own queue does not wait for the whole of this one. So does one
-    /// that has waited for another lock, since that lock is likely to be wanted again. Nobody else passes one
-    /// who has been the head. Readers share a turn, which leaves more of a hot lock's time for writers.
-    pub fn enqueue(&mut self, mut claim: Claim, marks: Marks, ticket: Ticket) -> Place {
+    /// Keeps the head of the queue ahead of a newcomer that would pass it by age alone. Victims of deadlocks come back
+    /// at once with their old ages, and would pass it for ever. A reported turn never changes, so the head gets
+    /// a new claim. Gives its transaction, and its old and new places.
+    pub fn keep_head(
+        &mut self,
+        rank: Rank,
+        id: u64,
+        reports: &mut Reports,
+    ) -> Option<(TxnId, Place, Place)> {
         let after_upgrades = Place { standing: Standing::Queued, turn: 0, claim: 0 };
-        let head = self.queue.range(after_upgrades..).next();
-        self.least_turn = head.map_or(0, |(head, _)| head.turn.max(self.least_turn));
-        // Readers and adders with the same turn would be served one by one, in the order of their arrival.
-        let is_apart = head.is_some_and(|(_, head)| head.claim.adds() != claim.adds());
-        let least_turn = self.least_turn.saturating_add(is_apart.into());
-        let own_turn = match marks.intersects(Marks::BLOCKER | Marks::WAITED) {
-            true => claim.age,
-            false => claim.age.saturating_add(HEAD_START_US).max(least_turn),
-        };
+        let (&old, head) = self.queue.range(after_upgrades..).next()?;
+        if rank.marks.intersects(GOES_FIRST) || old.turn <= turn_of(rank) {
+            return None;
+        }
+        // Half of the head start, so that it is seldom moved twice, and blockers still pass.
+        let turn = (turn_of(rank) - 1).min(head.claim.age.saturating_add(HEAD_START_US / 2));
+        let (mut head, new) = (self.queue.remove(&old)?, Place { turn, claim: id, ..old });
+        (head.claim.id, head.claim.turn) = (id, Some(turn));
+        if let Some(copy) = self.copy.as_ref().filter(|_| head.reported) {
+            reports.change(copy.queue, Remove(old.claim));
+            reports.change(copy.queue, head.claim);
+        }
+        self.backlog = self.backlog.map(|it| if it == old { new } else { it });
+        let txn = head.claim.txn;
+        self.queue.insert(new, head);
+        Some((txn, old, new))
+    }
+
+    /// Readers share a turn, which leaves more of a hot lock's time for writers.
+    pub fn enqueue(&mut self, mut claim: Claim, marks: Marks, ticket: Ticket) -> Place {
+        let own_turn = turn_of(Rank { age: claim.age, marks });
         let sharer = self.first_sharer(Mode::of(&claim));
         let turn = sharer.map_or(own_turn, |place| place.turn.min(own_turn));
         self.adders += usize::from(claim.adds());
@@ -268,4 +285,8 @@ impl Lock {
         let wait = self.queue.get(&place).map(|waiter| waiter.claim);
         wait.is_some_and(|wait| wait.txn != other.txn && wait.conflicts_with(other))
     }
+}
+
+fn turn_of(Rank { age, marks }: Rank) -> u64 {
+    if marks.intersects(GOES_FIRST) { age } else { age.saturating_add(HEAD_START_US) }
 }

@@ -7,6 +7,7 @@
 //! of one transaction apart.
 
 mod demand;
+mod line;
 mod lock;
 mod order;
 mod own;

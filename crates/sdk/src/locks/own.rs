@@ -14,7 +14,11 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::{Marks, Mode, REPORT_AFTER, Reporter, demand::Demand, reports::Reports};
+use super::{
+    Marks, Mode, REPORT_AFTER, Reporter,
+    demand::{Ahead, Demand},
+    reports::Reports,
+};
 
 const TABLE: u32 = 1;
 
@@ -95,7 +99,8 @@ impl OwnWaits {
         self.demand.note_request(now, marks);
         let Some(crowd) = self.crowds.get(key) else { return false };
         // The reports of these waits do not say that a queue was full, so no host would hold work back.
-        self.demand.turns_away(now, key, crowd.writers, crowd.backlog > 0, marks - Marks::PACED)
+        let ahead = Ahead { turns: crowd.writers, has_backlog: crowd.backlog > 0, has_line: false };
+        self.demand.turns_away(now, key, ahead, marks - Marks::PACED)
     }
 
     /// Notes a request for the lock `key`. Readers are not counted, since they share a turn.

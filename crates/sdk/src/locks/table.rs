@@ -6,15 +6,16 @@ use std::{
 };
 
 use amalgam_wire::{
-    TxnId,
-    deadlock::{Claim, Edge, FromDetector, Standing, ToDetector},
+    Abort, Reason, TxnId,
+    deadlock::{Claim, Edge, FromDetector, Invite, Standing, ToDetector},
 };
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{
     Acquired, Blocked, Grant, Marks, Mode, REPORT_AFTER, Rank, Reporter, Ticket,
-    demand::Demand,
+    demand::{Ahead, Demand},
+    line::{Lines, Queue},
     lock::{Lock, Place},
     reports::Reports,
 };
@@ -34,6 +35,7 @@ pub struct LockTable {
     young: BTreeMap<u64, YoungWait>,
     grants: VecDeque<Grant>,
     demand: Demand,
+    lines: Lines,
     reports: Reports,
     last_id: u64,
 }
@@ -91,6 +93,7 @@ impl LockTable {
             young: BTreeMap::new(),
             grants: VecDeque::new(),
             demand: Demand::default(),
+            lines: Lines::default(),
             reports: Reports::new(TABLE),
             last_id: 0,
         }
@@ -107,11 +110,39 @@ impl LockTable {
     ) -> Acquired {
         self.demand.tidy(now);
         let ticket = Ticket(self.next_id());
-        self.submit(Request { ticket, txn, rank: rank.into(), key, mode, since: now })
+        let rank = rank.into();
+        if self.lines.has(&key) && self.held_by(txn, &key).is_none() {
+            self.lines.leave(&key, txn, rank.age);
+        }
+        self.submit(Request { ticket, txn, rank, key, mode, since: now })
     }
 
-    /// Whether the transaction should be aborted as overload instead of joining this lock's queue,
-    /// which is too long. Ask once before each [`Self::acquire`].
+    /// The abort with which to answer, if this lock's queue is too long to join. Ask once before each [`Self::acquire`].
+    /// The transaction keeps its place, and its retry begins when the queue has room.
+    pub fn refusal(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        rank: Rank,
+        key: &Bytes,
+        mode: Mode,
+    ) -> Option<Abort> {
+        let mut marks = rank.marks;
+        // The backlog's place in the queue is for the oldest.
+        if marks.contains(Marks::CAN_YIELD) && self.lines.has_older(key, rank.age) {
+            marks.remove(Marks::BACKLOG);
+        }
+        if !self.turns_away(now, txn, key, mode, marks) {
+            None
+        } else if marks.contains(Marks::CAN_YIELD) && self.lines.join(now, key, txn, rank) {
+            Some(Abort::in_line())
+        } else {
+            Some(Abort::new(Reason::Overload, "a lock's queue is too long"))
+        }
+    }
+
+    /// Whether there is a [`Self::refusal`], for a server that makes its own abort. No place is kept,
+    /// so the retry comes after a random pause.
     pub fn turns_away(
         &mut self,
         now: Duration,
@@ -128,9 +159,13 @@ impl LockTable {
         self.demand.note_request(now, marks);
         let Some(lock) = lock else { return false };
         let may_spread = self.demand.may_spread(now);
-        lock.turns_before(mode)
-            .map(|turns| if may_spread { lock.weigh(turns, mode) } else { turns })
-            .is_some_and(|turns| self.demand.turns_away(now, key, turns, lock.has_backlog(), marks))
+        let Some(turns) = lock.turns_before(mode) else { return false };
+        let ahead = Ahead {
+            turns: if may_spread { lock.weigh(turns, mode) } else { turns },
+            has_backlog: lock.has_backlog(),
+            has_line: self.lines.has_fresh(key),
+        };
+        self.demand.turns_away(now, key, ahead, marks)
     }
 
     /// Takes a lock only if that needs no wait.
@@ -292,6 +327,9 @@ impl LockTable {
         let Err(claim) = self.take(txn, request.key.clone(), request.mode) else {
             return Acquired::Granted;
         };
+        if claim.standing() == Standing::Queued {
+            self.keep_head(&request.key, txn, request.rank);
+        }
         let party = self.parties.entry(txn).or_default();
         party.keys.insert(ticket, request.key.clone());
         if let Some(first) = party.wait_for(&request.key) {
@@ -309,6 +347,25 @@ impl LockTable {
             while self.grant_next(&key) {}
         }
         Acquired::Waiting(ticket)
+    }
+
+    /// See [`Lock::keep_head`]. One that waits for this key already is no newcomer.
+    fn keep_head(&mut self, key: &Bytes, newcomer: TxnId, rank: Rank) {
+        let id = self.next_id();
+        let is_new = self.parties.get(&newcomer).is_none_or(|it| !it.claims.contains_key(key));
+        let lock = self.locks.get_mut(key).filter(|_| is_new);
+        let Some((txn, old, place)) = lock.and_then(|it| it.keep_head(rank, id, &mut self.reports))
+        else {
+            return;
+        };
+        let party = self.parties.get_mut(&txn).expect("it waits");
+        let wait = party.waits.remove(&old.claim).expect("it waits");
+        party.waits.insert(id, Wait { place, ..wait });
+        party.claims.insert(key.clone(), id);
+        if let Some(young) = self.young.remove(&old.claim) {
+            // It is now reported after the newcomer, which is a moment later at most.
+            self.young.insert(id, YoungWait { place, ..young });
+        }
     }
 
     fn resubmit(&mut self, mut followers: BTreeMap<Ticket, Request>) {
@@ -332,6 +389,7 @@ impl LockTable {
     }
 
     fn let_go(&mut self, txn: TxnId, key: Bytes) {
+        self.lines.note_change(&key);
         if let Entry::Occupied(mut lock) = self.locks.entry(key) {
             lock.get_mut().let_go(txn, &mut self.reports);
             if lock.get().is_free() {
@@ -345,6 +403,7 @@ impl LockTable {
 
     fn leave_queue(&mut self, wait: &Wait) {
         self.young.remove(&wait.place.claim);
+        self.lines.note_change(&wait.request.key);
         if let Some(lock) = self.locks.get_mut(&wait.request.key) {
             lock.dequeue(wait.place, &mut self.reports);
         }
@@ -421,10 +480,17 @@ impl Reporter for LockTable {
                 lock.report(&key, place, &mut self.reports);
             }
         }
-        self.reports.poll()
+        self.reports.poll().or_else(|| {
+            let txns = self.lines.invite(now, |key| Queue {
+                turns: self.locks.get(key).and_then(|it| it.turns_before(Mode::Exclusive)),
+                room: self.demand.room(key),
+            });
+            (!txns.is_empty()).then(|| ToDetector { kind: Some(Invite { txns }.into()) })
+        })
     }
 
     fn wake_at(&self) -> Option<Duration> {
-        self.young.values().next().map(|wait| wait.due)
+        let report = self.young.values().next().map(|wait| wait.due);
+        report.into_iter().chain(self.lines.wake_at()).min()
     }
 }

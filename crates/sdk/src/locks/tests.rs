@@ -2,6 +2,8 @@ use amalgam_wire::deadlock::{Change, Check, Edge, Standing, change, to_detector}
 
 use super::{Mode::*, *};
 
+mod lines;
+
 const START: Duration = Duration::ZERO;
 const KEY: Bytes = Bytes::from_static(b"key");
 
@@ -423,15 +425,31 @@ fn the_oldest_is_served_first_but_does_not_pass_the_head() {
     assert_eq!(granted, [[head], [oldest], [middle], [youngest]]);
 }
 
-// Known issue: journal/bugs/older-waiter-is-served-after-a-younger.md
 #[test]
-#[should_panic(expected = "the oldest is served last")]
 fn waiters_that_are_older_than_the_head_are_served_by_age() {
     let mut table = LockTable::new();
     hold(&mut table, 9, Exclusive);
     let [head, _, oldest] = [8, 5, 1].map(|who| wait(&mut table, who, Exclusive));
     assert_eq!(release(&mut table, 9), [head]);
     assert!(release(&mut table, 8) == [oldest], "the oldest is served last");
+}
+
+#[test]
+fn older_waiters_are_served_by_age_behind_a_head_that_has_moved_up_and_is_reported() {
+    let mut table = LockTable::new();
+    hold(&mut table, 10, Exclusive);
+    let [_, head] = [7, 8].map(|who| wait(&mut table, who, Exclusive));
+    release(&mut table, 10);
+    let former = reported_edge(&mut table);
+    let [middle, oldest] = [5, 1].map(|who| wait(&mut table, who, Exclusive));
+    let [change::Kind::Remove(gone), change::Kind::Put(claim), ..] = changes(&mut table)[..] else {
+        panic!("the detector is not told");
+    };
+    assert_eq!((gone, claim.txn), (former.wait, txn(8)));
+    assert!(
+        stands(&mut table, 0, Edge { wait: claim.id, ..former }) && !stands(&mut table, 0, former)
+    );
+    assert_eq!([7, 8, 1].map(|who| release(&mut table, who)), [[head], [oldest], [middle]]);
 }
 
 #[test]

@@ -215,10 +215,10 @@ impl Waits {
             if caller.is_over() {
                 return Err(call_is_over());
             }
-            if locks.turns_away(now, txn, &key, Mode::Exclusive, caller.marks) {
-                return Err(too_long().into());
-            }
             let rank = Rank { age: caller.age(), marks: caller.marks };
+            if let Some(abort) = locks.refusal(now, txn, rank, &key, Mode::Exclusive) {
+                return Err(abort.into());
+            }
             let Acquired::Waiting(ticket) = locks.acquire(now, txn, rank, key, Mode::Exclusive)
             else {
                 return Ok(None);

@@ -39,6 +39,8 @@ const START: Time = Time(3_000_000);
 pub struct Conditions {
     /// Of each log.
     pub replicas: u32,
+    /// The cluster's setting `machines_are_never_rolled_back`.
+    pub never_rolled_back: bool,
     /// Between two hosts, without the tail.
     pub round_trip: Duration,
     /// One round trip in a hundred takes this much longer, one in ten a tenth of it, and so on.
@@ -150,6 +152,8 @@ fn mix(hosts: u32, conditions: Conditions) -> Mix {
     let replicas = replicas.min(hosts);
     let domain = |host| host / (hosts / replicas);
     let mut config = Config::new(0, in_copysets((0..hosts).map(domain), replicas));
+    config.placement =
+        config.placement.with_machines_are_never_rolled_back(conditions.never_rolled_back);
     config.segment_bytes = 1 << 20;
     let (latency, jitter) = (round_trip * 2 / 5, round_trip / 10);
     let speeds =

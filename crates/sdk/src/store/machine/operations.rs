@@ -181,8 +181,8 @@ impl Machine {
         }
         let part = self.parts.get_mut(&txn).expect("it was admitted");
         part.allow_new_lock()?;
-        if self.locks.turns_away(now, txn, key, mode, part.rank.marks) {
-            return Err(part.turn_away("a lock's queue is too long"));
+        if let Some(abort) = self.locks.refusal(now, txn, part.rank, key, mode) {
+            return Err(part.turn_away(&abort.detail));
         }
         let acquired = self.locks.acquire(now, txn, part.rank, key.clone(), mode);
         self.further_waits.note_change();

@@ -1,0 +1,169 @@
+//! The lines in which transactions wait for a hot lock while they hold nothing.
+//!
+//! A try that is turned away from a full queue keeps a place in that lock's *line*, and its retry waits at its birth host.
+//! When the queue has room, the lock *invites* one from the line. That retry then begins, and is let into the queue.
+//! So a transaction is turned away about once however long it waits, and retries come no faster than the lock serves them.
+//!
+//! The oldest is invited first. But a key that is near its limit needs long to work off a backlog, and all who want
+//! it would be as late meanwhile. So those who have only just come go ahead of the backlog, which gets
+//! the turns that they leave, and a share in any case.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use amalgam_wire::{HostId, Marks, TxnId};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::Rank;
+
+/// One who has been in line for this long is backlog. A key that keeps up with fresh work seldom needs as long.
+const FRESH: Duration = Duration::from_millis(500);
+/// The backlog gets at least one turn in so many. That leaves enough for the fresh work of a key that is not past its limit.
+const BACKLOG_ONE_IN: usize = 4;
+/// An invited retry is expected for this long. Its owner may have given up, or it may not want this key again.
+const LAPSE: Duration = Duration::from_millis(100);
+/// At most so many more are on their way than the queue has room for.
+const AHEAD_MAX: usize = 64;
+/// So many places in all lines together. Beyond that a retry pauses for a random time, as after any other abort.
+const PLACES_MAX: usize = 1 << 16;
+
+/// What the tries of one transaction have in common: its age, and its birth host.
+type Who = (u64, HostId);
+
+#[derive(Debug, Default)]
+pub(super) struct Lines {
+    lines: FxHashMap<Bytes, Line>,
+    places: usize,
+    /// The keys whose queues may have room now, and those that will when an invitation lapses.
+    changed: Vec<Bytes>,
+    lapses: VecDeque<(Duration, Bytes)>,
+}
+
+#[derive(Debug, Default)]
+struct Line {
+    /// With the try that was turned away.
+    waiting: BTreeMap<Who, TxnId>,
+    /// Those that are no backlog yet, and until when. Some may have left.
+    fresh: VecDeque<(Duration, Who)>,
+    /// Those that are on their way, and until when they are expected.
+    invited: VecDeque<(Duration, Who)>,
+    /// So many of those take no room in the queue. It grows when the lock stands idle, since owners are slow or have
+    /// given up, and falls when one finds the queue full. So it settles at the lock's rate times their time on the way.
+    ahead: usize,
+    /// How many have been let in since the oldest was last invited.
+    passed: usize,
+}
+
+/// How full a lock's queue is.
+#[derive(Clone, Copy)]
+pub(super) struct Queue {
+    /// How many turns wait in it, or `None` if the lock is free.
+    pub turns: Option<usize>,
+    /// How many it needs to keep the lock at work.
+    pub room: usize,
+}
+
+impl Lines {
+    pub fn has(&self, key: &[u8]) -> bool {
+        !self.lines.is_empty() && self.lines.contains_key(key)
+    }
+
+    /// Whether somebody waits in this lock's line who is no backlog.
+    pub fn has_fresh(&self, key: &[u8]) -> bool {
+        self.lines.get(key).is_some_and(|it| !it.fresh.is_empty())
+    }
+
+    /// Whether somebody older waits in this lock's line.
+    pub fn has_older(&self, key: &[u8], age: u64) -> bool {
+        let oldest = self.lines.get(key).and_then(|it| it.waiting.keys().next());
+        oldest.is_some_and(|oldest| oldest.0 < age)
+    }
+
+    /// Gives a place to a try that is turned away. False if there is none.
+    pub fn join(&mut self, now: Duration, key: &Bytes, txn: TxnId, rank: Rank) -> bool {
+        if self.places >= PLACES_MAX {
+            return false;
+        }
+        let (line, who) = (self.lines.entry(key.clone()).or_default(), (rank.age, txn.birth));
+        line.invited.retain(|it| it.1 != who);
+        line.ahead = line.ahead.saturating_sub(rank.marks.contains(Marks::INVITED).into());
+        self.places += usize::from(line.waiting.insert(who, txn).is_none());
+        line.tidy(now);
+        if !rank.marks.contains(Marks::BACKLOG) {
+            line.fresh.push_back((now + FRESH, who));
+        }
+        true
+    }
+
+    /// A try has been let in, and needs its place or its invitation no longer.
+    pub fn leave(&mut self, key: &Bytes, txn: TxnId, age: u64) {
+        if let Some(line) = self.lines.get_mut(key) {
+            line.invited.retain(|it| it.1 != (age, txn.birth));
+            self.places -= usize::from(line.waiting.remove(&(age, txn.birth)).is_some());
+            line.passed += 1;
+        }
+        self.note_change(key);
+    }
+
+    /// The lock has changed hands, or its queue has changed.
+    pub fn note_change(&mut self, key: &Bytes) {
+        if self.has(key) && self.changed.last() != Some(key) {
+            self.changed.push(key.clone());
+        }
+    }
+
+    /// The tries whose retries are invited now.
+    pub fn invite(&mut self, now: Duration, queue_at: impl Fn(&Bytes) -> Queue) -> Vec<TxnId> {
+        while let Some((_, key)) = self.lapses.pop_front_if(|(at, _)| *at <= now) {
+            self.changed.push(key);
+        }
+        let mut invited = Vec::new();
+        for key in std::mem::take(&mut self.changed) {
+            let Some(line) = self.lines.get_mut(&key) else { continue };
+            let (queue, before) = (queue_at(&key), invited.len());
+            line.tidy(now);
+            line.ahead = AHEAD_MAX.min(line.ahead + usize::from(queue.turns.is_none()));
+            invited.extend(std::iter::from_fn(|| line.invite(now, queue)));
+            if invited.len() > before {
+                self.lapses.push_back((now + LAPSE, key));
+            } else if line.waiting.is_empty() && line.invited.is_empty() {
+                self.lines.remove(&key);
+            }
+        }
+        self.places -= invited.len();
+        invited
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        self.lapses.front().map(|&(at, _)| at)
+    }
+}
+
+impl Line {
+    fn tidy(&mut self, now: Duration) {
+        let is_over = |it: &mut (_, _)| it.0 <= now || !self.waiting.contains_key(&it.1);
+        while self.fresh.pop_front_if(is_over).is_some() {}
+        while self.invited.pop_front_if(|it| it.0 <= now).is_some() {}
+    }
+
+    fn invite(&mut self, now: Duration, Queue { turns, room }: Queue) -> Option<TxnId> {
+        let (turns, oldest) = (turns.unwrap_or(0), *self.waiting.keys().next()?);
+        let has_backlog = self.waiting.len() > self.fresh.len();
+        let who = if has_backlog && self.passed >= BACKLOG_ONE_IN && turns <= room {
+            oldest
+        } else if turns + self.invited.len().saturating_sub(self.ahead) < room {
+            let mut fresh = std::iter::from_fn(|| self.fresh.pop_front()).map(|it| it.1);
+            fresh.find(|it| self.waiting.contains_key(it)).unwrap_or(oldest)
+        } else {
+            return None;
+        };
+        if who == oldest {
+            self.passed = 0;
+        }
+        self.invited.push_back((now + LAPSE, who));
+        self.waiting.remove(&who)
+    }
+}

@@ -1,0 +1,129 @@
+//! Who is invited from a lock's line, and when.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+/// A key that serves one in each turn of 10 ms. A transaction's number is its age: a thousand for each turn before it first asked.
+#[derive(Default)]
+struct Counter {
+    table: LockTable,
+    turn: u64,
+    /// The invited, and the turn in which each comes back.
+    on_their_way: VecDeque<(u64, u64)>,
+    travel_turns: u64,
+    /// Those that are older have given up.
+    gone_before: u64,
+    /// In the order in which they were let in.
+    inside: Vec<u64>,
+    refusals: usize,
+    /// With the turn in which each was served.
+    served: Vec<(u64, u64)>,
+}
+
+impl Counter {
+    fn ask(&mut self, who: u64, marks: Marks) {
+        let (now, rank) = (ms(10 * self.turn), Rank { age: who, marks: marks | Marks::CAN_YIELD });
+        match self.table.refusal(now, txn(who), rank, &KEY, Exclusive) {
+            Some(abort) => {
+                assert!(abort.is_in_line());
+                self.refusals += 1;
+            }
+            None => {
+                _ = self.table.acquire(now, txn(who), rank, KEY, Exclusive);
+                self.inside.push(who);
+            }
+        }
+    }
+
+    /// Plays so many turns, in each of which so many newcomers ask.
+    fn play(&mut self, turns: u64, newcomers: impl Fn(u64) -> u64) {
+        for _ in 0..turns {
+            self.turn += 1;
+            let holder =
+                self.inside.extract_if(.., |it| self.table.holds(txn(*it), &KEY, Exclusive)).next();
+            self.served.extend(holder.map(|it| (it, self.turn)));
+            holder.into_iter().for_each(|it| _ = release(&mut self.table, it));
+            while let Some(request) = self.table.poll_detector(ms(10 * self.turn)) {
+                if let Some(to_detector::Kind::Invite(invite)) = request.kind {
+                    let live = invite.txns.iter().filter(|it| it.sequence >= self.gone_before);
+                    self.on_their_way
+                        .extend(live.map(|it| (self.turn + self.travel_turns, it.sequence)));
+                }
+            }
+            (0..newcomers(self.turn)).for_each(|it| self.ask(1000 * self.turn + it, FRESH));
+            while let Some((_, who)) = self.on_their_way.pop_front_if(|it| it.0 <= self.turn) {
+                let is_old = self.turn - who / 1000 >= 100;
+                self.ask(
+                    who,
+                    if is_old { Marks::INVITED | Marks::BACKLOG } else { Marks::INVITED },
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_crowd_is_turned_away_once_and_then_served_oldest_first_without_a_gap() {
+    let mut key = Counter::default();
+    key.play(1, |_| 300);
+    key.play(300, |_| 0);
+    assert_eq!((key.served.len(), key.refusals), (300, 297));
+    assert!(key.served.is_sorted());
+    key.play(20, |_| 0);
+    assert!(key.table.is_empty() && key.table.wake_at().is_none());
+}
+
+#[test]
+fn the_lock_is_kept_at_work_although_the_invited_take_many_turns_to_come() {
+    // The last come after their invitations have lapsed.
+    for (travel_turns, least) in [(3, 560), (8, 560), (30, 420)] {
+        let mut key = Counter { travel_turns, ..Counter::default() };
+        key.play(1, |_| 900);
+        key.play(700, |_| 0);
+        let served = key.served.len();
+        assert!(served >= least, "{served} were served, if they take {travel_turns} turns");
+    }
+}
+
+#[test]
+fn owners_that_have_given_up_delay_the_line_for_much_less_than_their_turns() {
+    let mut key = Counter { gone_before: 1900, ..Counter::default() };
+    key.play(1, |_| 950);
+    key.play(500, |_| 0);
+    assert_eq!(key.served.len(), 3 + 50);
+}
+
+#[test]
+fn fresh_work_passes_a_backlog_which_gets_what_is_left() {
+    let mut key = Counter::default();
+    key.play(1, |_| 600);
+    key.play(100, |_| 0);
+    key.play(1000, |turn| u64::from(turn % 10 < 7));
+    let (backlog, fresh): (Vec<_>, Vec<_>) =
+        key.served.iter().partition(|it: &&(_, _)| it.0 < 2000);
+    assert!(backlog.len() >= 100 + 290, "{} of the backlog were served", backlog.len());
+    assert!(
+        fresh.len() >= 690 && fresh.iter().all(|(who, turn): &(u64, u64)| turn - who / 1000 <= 20)
+    );
+}
+
+#[test]
+fn the_backlog_keeps_its_share_of_a_key_that_fresh_work_alone_would_fill() {
+    let mut key = Counter::default();
+    key.play(1, |_| 200);
+    key.play(1000, |_| 2);
+    assert_eq!(key.served.iter().filter(|it| it.0 < 2000).count(), 200);
+}
+
+#[test]
+fn a_try_that_cannot_yield_gets_no_place_in_line() {
+    let mut key = HotKey::default();
+    (0..1000).for_each(|_| _ = key.turn([FRESH; 3]));
+    let refusals = (5000..5100).filter_map(|who| {
+        let refusal = key.table.refusal(ms(5000), txn(who), who.into(), &KEY, Exclusive);
+        _ = key.table.acquire(ms(5000), txn(who), who, KEY, Exclusive);
+        refusal
+    });
+    assert_eq!(refusals.map(|it| it.is_in_line()).max(), Some(false));
+}
