@@ -205,7 +205,6 @@ impl Daemon {
 
     fn turn(&mut self, events: &Events) -> Result<()> {
         self.turn.now = self.clock.now();
-        self.disk.collect(&mut self.turn.inputs)?;
         for event in events {
             self.read(event)?;
         }
@@ -317,12 +316,13 @@ impl Daemon {
         loop {
             hurry |= self.clock.wake_by(due)? == Wait::Over;
             self.turn.poller.wait(events, hurry.then_some(Duration::ZERO))?;
-            if hurry || events.iter().any(|it| Source::from(it.token()) != Source::Wake) {
-                return Ok(());
+            let is_wake = |event: &Event| Source::from(event.token()) == Source::Wake;
+            if hurry || events.iter().any(is_wake) {
+                self.disk.collect(&mut self.turn.inputs)?;
             }
             // An alarm that is no longer needed, or one of a force's two copies, is not worth a turn.
-            self.disk.collect(&mut self.turn.inputs)?;
-            if !self.turn.inputs.is_empty() || due <= self.clock.now() {
+            let has_news = !self.turn.inputs.is_empty() || !events.iter().all(is_wake);
+            if hurry || has_news || due <= self.clock.now() {
                 return Ok(());
             }
         }

@@ -15,7 +15,7 @@ use mio::{Events, Interest, Poll, Registry, Token, Waker, unix::SourceFd};
 /// What is ready. Numbers are never reused, so a late event finds nothing.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Source {
-    /// The alarm or the disk. Both are looked at in every turn.
+    /// The alarm or the disk.
     Wake,
     SessionListener,
     LinkListener,

@@ -170,9 +170,12 @@ impl Stream {
     }
 }
 
-/// An idle socket holds no buffer, however large its last message was.
+/// An idle socket keeps a buffer up to this size, so that the usual message needs no new one.
+const KEPT_BYTES_MAX: usize = 2 << 10;
+
+/// An idle socket holds only a small buffer, however large its last message was.
 pub fn release_if_empty(buffer: &mut BytesMut) {
-    if buffer.is_empty() {
+    if buffer.is_empty() && buffer.try_reclaim(KEPT_BYTES_MAX + 1) {
         *buffer = BytesMut::new();
     }
 }
@@ -183,10 +186,13 @@ pub fn release_if_empty(buffer: &mut BytesMut) {
 pub struct Taken(usize);
 
 impl Taken {
-    /// Frees them once they outweigh the rest. So a buffer keeps at most twice its length, and no byte is copied often.
+    /// Frees them once they outweigh the rest. So a large buffer keeps at most twice its length, and no byte is copied often.
     pub fn note(&mut self, bytes: usize, buffer: &mut BytesMut) {
         self.0 += bytes;
-        if self.0 > buffer.len() {
+        if buffer.is_empty() {
+            self.0 = 0;
+            release_if_empty(buffer);
+        } else if self.0 > buffer.len().max(KEPT_BYTES_MAX) {
             (self.0, *buffer) = (0, BytesMut::from(&buffer[..]));
         }
     }
@@ -225,6 +231,16 @@ mod tests {
         listener.resume_if_due(listener.resumes_at.unwrap(), &poller);
         poller.wait(&mut events, Some(Duration::ZERO)).unwrap();
         assert!(!events.is_empty());
+    }
+
+    #[test]
+    fn an_empty_buffer_is_kept_only_if_it_is_small() {
+        for (len, is_kept) in [(KEPT_BYTES_MAX, true), (KEPT_BYTES_MAX + 1, false)] {
+            let mut buffer = BytesMut::zeroed(len);
+            buffer.advance(len);
+            Taken::default().note(len, &mut buffer);
+            assert_eq!(buffer.try_reclaim(len), is_kept);
+        }
     }
 
     #[test]

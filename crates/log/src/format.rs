@@ -242,6 +242,9 @@ pub struct Position {
     pub offset: u32,
 }
 
+/// Room for so much saves a batch from growing step by step.
+const USUAL_BATCH_BYTES: usize = 2 << 10;
+
 /// Frames that reach the disk in one write.
 #[derive(Debug)]
 pub struct Batch {
@@ -321,6 +324,9 @@ impl Batch {
 
     fn put(&mut self, len: u32, contents: &[u8]) {
         let (place, header) = (self.end(), self.bytes.len());
+        if header == 0 {
+            self.bytes.reserve(USUAL_BATCH_BYTES);
+        }
         self.bytes.put_u32_le(self.start.offset);
         self.bytes.put_u32_le(len);
         self.bytes.put_u32_le(crc32c(contents));

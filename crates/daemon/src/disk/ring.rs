@@ -43,6 +43,8 @@ pub struct Ring {
     under_way: ManuallyDrop<FxHashMap<u64, (Force, Pages)>>,
     /// The answers for copies that are durable, each with the key of the other. One alone changes nothing.
     half_done: Vec<(u64, DiskReply)>,
+    /// That of small writes which are over.
+    spare_memory: Vec<Vec<u8>>,
 }
 
 /// Which of a force's two copies a write is.
@@ -74,8 +76,10 @@ impl Tail {
 struct Pages(Vec<u8>);
 
 impl Pages {
-    fn zeroed(len: usize) -> Self {
-        Self(vec![0; len.next_multiple_of(PAGE) + PAGE])
+    fn zeroed(len: usize, mut memory: Vec<u8>) -> Self {
+        memory.clear();
+        memory.resize(len.next_multiple_of(PAGE) + PAGE, 0);
+        Self(memory)
     }
 
     fn bytes(&mut self) -> &mut [u8] {
@@ -93,7 +97,7 @@ impl Ring {
         if !operations.is_supported(Write::CODE) || !len.is_multiple_of(PAGE as u64) {
             return Err(ErrorKind::Unsupported.into());
         }
-        files.open_direct(file)?.read_exact_at(Pages::zeroed(PAGE).bytes(), 0)?;
+        files.open_direct(file)?.read_exact_at(Pages::zeroed(PAGE, Vec::new()).bytes(), 0)?;
         // SAFETY: the ring is open for the whole call.
         #[allow(unsafe_code)]
         poller.watch(unsafe { BorrowedFd::borrow_raw(ring.as_raw_fd()) }, Source::Wake)?;
@@ -105,8 +109,8 @@ impl Ring {
                 }
             }
         })?;
-        let (tails, waiting, under_way, half_done) = Default::default();
-        Ok(Self { ring, tails, waiting, to_open, opened, under_way, half_done })
+        let (tails, waiting, under_way, half_done, spare_memory) = Default::default();
+        Ok(Self { ring, tails, waiting, to_open, opened, under_way, half_done, spare_memory })
     }
 
     pub fn submit(&mut self, lane: Lane, force: Force) -> io::Result<()> {
@@ -121,7 +125,7 @@ impl Ring {
             return Ok(());
         };
         let (start, len) = (offset - page.len() as u64, page.len() + force.bytes.len());
-        let mut pages = Pages::zeroed(len);
+        let mut pages = Pages::zeroed(len, self.spare_memory.pop().unwrap_or_default());
         let bytes = pages.bytes();
         bytes[..page.len()].copy_from_slice(page);
         bytes[page.len()..len].copy_from_slice(&force.bytes);
@@ -166,6 +170,7 @@ impl Ring {
                 // A write ends early if the disk fills meanwhile. If it was another cause, the retry shows it.
                 _ => Err(ErrorKind::StorageFull.into()),
             };
+            self.spare_memory.extend(Some(pages.0).filter(|it| it.capacity() <= 8 * PAGE));
             if result.is_err() || !self.under_way.contains_key(&(key ^ 1)) {
                 return Some(force.reply(result));
             }

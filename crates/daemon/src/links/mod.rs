@@ -313,6 +313,7 @@ impl Links {
             if let Err(error) = self.connection(id).encrypt(&queued) {
                 return self.fail(id, &error, turn);
             }
+            self.peers[host as usize].queued.reuse(queued);
             self.bypass_if_stuck(host, id, turn);
         } else if peer.dial.is_none() && !peer.queued.is_empty() {
             if turn.now < peer.dial_from {

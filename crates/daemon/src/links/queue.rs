@@ -89,6 +89,15 @@ impl Queue {
         mem::take(&mut self.ready)
     }
 
+    /// Takes back the memory of what the link has written.
+    pub fn reuse(&mut self, mut written: BytesMut) {
+        written.clear();
+        crate::stream::release_if_empty(&mut written);
+        if self.ready.is_empty() {
+            self.ready = written;
+        }
+    }
+
     /// The link has tried to write, and has this much left.
     pub fn note_unsent(&mut self, bytes: usize) {
         self.unsent_bytes = bytes;

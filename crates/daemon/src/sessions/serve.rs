@@ -19,6 +19,13 @@ enum Progress {
 
 impl Sessions {
     pub fn serve(&mut self, host: &mut Host, turn: &Turn) {
+        if !self.waiting.is_empty() {
+            self.serve_waiting(host, turn);
+        }
+        self.finish_reloads(host, turn);
+    }
+
+    fn serve_waiting(&mut self, host: &mut Host, turn: &Turn) {
         let mut waiting = std::mem::take(&mut self.waiting);
         let share = self.guard.begin_turn(waiting.len());
         self.shares.retain(|_, shares| shares.is_fresh(turn.now));
@@ -36,7 +43,6 @@ impl Sessions {
         });
         waiting.append(&mut served);
         self.waiting = waiting;
-        self.finish_reloads(host, turn);
     }
 
     /// Whether another turn would serve somebody.

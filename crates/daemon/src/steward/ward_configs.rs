@@ -52,8 +52,9 @@ impl WardConfigs {
         }
         for &guardian in guardians.iter().filter(|_| self.own.text.len() <= BYTES_MAX) {
             if let Some(link) = links.link_to(guardian)
-                && self.sent_on.insert(guardian, link) != Some(link)
+                && self.sent_on.get(&guardian) != Some(&link)
             {
+                self.sent_on.insert(guardian, link);
                 links.gossip(guardian, self.own.clone());
             }
         }

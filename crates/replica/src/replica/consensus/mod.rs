@@ -9,6 +9,8 @@ mod checksums;
 mod codec;
 mod window;
 
+use std::collections::VecDeque;
+
 use amalgam_wire::replica::{Append, Body, Entry, Point, Position};
 use bytes::Bytes;
 use raft::{
@@ -47,7 +49,7 @@ pub enum Role {
 pub struct Node {
     raft: Raft<Window>,
     appended: Vec<(u64, Entry)>,
-    messages: Vec<(Seat, Body)>,
+    messages: VecDeque<(Seat, Body)>,
 }
 
 fn id(seat: Seat) -> u64 {
@@ -78,7 +80,7 @@ impl Node {
         config.max_election_tick = config.election_tick + 1;
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let raft = Raft::new(&config, window, &silence).expect("the settings are constant");
-        Self { raft, appended: Vec::new(), messages: Vec::new() }
+        Self { raft, appended: Vec::new(), messages: VecDeque::new() }
     }
 
     pub fn role(&self) -> Role {
@@ -153,20 +155,28 @@ impl Node {
     }
 
     /// The entries that are new in the log, each of which replaces all from its index on.
-    pub fn take_appended(&mut self) -> Vec<(u64, Entry)> {
-        std::mem::take(&mut self.appended)
+    pub fn take_appended(&mut self) -> impl Iterator<Item = (u64, Entry)> {
+        self.appended.drain(..)
     }
 
-    pub fn take_messages(&mut self) -> Vec<(Seat, Body)> {
+    pub fn poll_message(&mut self) -> Option<(Seat, Body)> {
         self.gather_messages();
-        std::mem::take(&mut self.messages)
+        self.messages.pop_front()
+    }
+
+    pub fn drop_messages(&mut self) {
+        self.raft.msgs.clear();
+        self.messages.clear();
     }
 
     fn gather_messages(&mut self) {
-        for message in std::mem::take(&mut self.raft.msgs).into_iter().filter(|it| it.to != VACANT)
-        {
+        if self.raft.msgs.is_empty() {
+            return;
+        }
+        let window = &self.raft.r.raft_log.store;
+        for message in self.raft.msgs.drain(..).filter(|it| it.to != VACANT) {
             let to = message.to as Seat - 1;
-            self.messages.extend(codec::encode(message, self.raft.store()).map(|body| (to, body)));
+            self.messages.extend(codec::encode(message, window).map(|body| (to, body)));
         }
     }
 

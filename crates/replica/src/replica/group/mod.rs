@@ -428,7 +428,7 @@ impl Group {
         if self.store.applied.index < self.node.committed() {
             self.apply(turn);
         }
-        for (to, body) in self.node.take_messages() {
+        while let Some((to, body)) = self.node.poll_message() {
             self.send_thriftily(to, body, turn);
         }
     }

@@ -75,7 +75,7 @@ impl Group {
         if is_lazy && self.node.last() == last && self.store.promises.term == term {
             self.write_lazily(turn);
             // The answer to the next append that is forced speaks for this one too.
-            self.node.take_messages();
+            self.node.drop_messages();
         }
     }
 
