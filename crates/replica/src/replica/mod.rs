@@ -48,7 +48,7 @@ use self::{
     marker::{Marked, Recalled},
     scrubber::Scrubber,
     store::Indexer,
-    turn::{Shared, Turn},
+    turn::{Quiet, Shared, Turn},
     ward::Read,
     witnessing::Witnessing,
     writer::Writer,
@@ -86,6 +86,9 @@ const ANSWER_TIME_MAX: Duration = Duration::from_millis(300);
 /// How long the aftermath of a commit waits for a force to take it along: its end record, the news
 /// that it is committed, and the entries for a guardian that rests. Alone, each costs as much as a force.
 const LINGER: Duration = Duration::from_millis(750);
+
+/// Some of the disk's chores have no timer, and ride on any flush that comes so long after the last whole one.
+const QUIET_MAX: Duration = Duration::from_millis(10);
 
 /// All the replicas that this host keeps.
 pub struct Replicas {
@@ -128,6 +131,10 @@ pub struct Takeover {
     epoch: u64,
     term: u64,
     round: u64,
+}
+
+fn earliest<const N: usize>(times: [Option<Time>; N]) -> Option<Time> {
+    times.into_iter().flatten().min()
 }
 
 fn find(groups: &mut [Group], ward: HostId) -> Option<&mut Group> {
@@ -198,6 +205,7 @@ impl Replicas {
                 events: VecDeque::new(),
                 answer_time: Duration::ZERO,
                 skips_idle_parts: config.skips_idle_parts,
+                quiet: None,
             },
         })
     }
@@ -354,18 +362,29 @@ impl Replicas {
 
     /// Takes the disk's answer.
     pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut Outbox) {
-        self.shared.disk.log.handle_disk(now, reply, out);
+        let turn = self.shared.turn(now, out);
+        turn.disk.log.handle_disk(now, reply, turn.out);
         self.drain_disk(now, out);
     }
 
-    /// Fires timers, and sends and writes what has gathered. Called at the end of every turn.
+    /// Fires timers, and sends and writes what has gathered. Called at the end of every turn. About half of all turns do
+    /// no more than add records to a batch, and in those only the writer runs.
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
         self.drain_disk(now, out);
         self.index_read_back(out);
         if self.put_off.is_none() {
-            self.flush_replicas(now, out);
+            self.flush_ward(now, out);
+        }
+        if self.is_quiet(now) {
+            debug_assert_eq!(self.shared.quiet, self.shared.quiet.map(|it| self.quiet(it.since)));
+            return;
         }
         let turn = &mut self.shared.turn(now, out);
+        let mut is_steady = self.put_off.is_none() && self.indexer.is_none();
+        if self.put_off.is_none() {
+            self.groups.iter_mut().for_each(|group| is_steady &= group.flush(turn));
+            self.groups.iter_mut().for_each(|group| group.store.repeat_promises(turn.disk));
+        }
         if let Some(indexer) = &mut self.indexer {
             self.cleaner.follow_readback(indexer, &mut self.groups, turn);
         }
@@ -376,9 +395,31 @@ impl Replicas {
         self.drain_disk(now, out);
         self.shared.disk.room = self.room_on_disk();
         self.note_marks();
+        self.shared.quiet = (is_steady && !self.shared.disk.needs_room()).then(|| self.quiet(now));
     }
 
-    fn flush_replicas(&mut self, now: Time, out: &mut Outbox) {
+    /// The groups and the disk have had no input since their last flush, and no timer is due.
+    fn is_quiet(&self, now: Time) -> bool {
+        let is_later = |at: Option<Time>| at.is_none_or(|at| now < at);
+        self.shared.quiet.is_some_and(|it| now < it.since + QUIET_MAX)
+            && !self.shared.disk.has_news()
+            && is_later(self.wake_at())
+            && is_later(self.look_at())
+    }
+
+    fn quiet(&self, since: Time) -> Quiet {
+        let groups = || self.groups.iter().filter(|_| self.put_off.is_none());
+        let (disk, grace) = (&self.shared.disk, self.shared.directory.grace);
+        let wake_at =
+            groups().filter_map(|it| earliest([it.wake_at(disk), it.dismissal_at(grace)]));
+        Quiet { since, wake_at: wake_at.min(), look_at: groups().filter_map(Group::look_at).min() }
+    }
+
+    fn timers_of_groups(&self) -> Quiet {
+        self.shared.quiet.unwrap_or_else(|| self.quiet(Time::default()))
+    }
+
+    fn flush_ward(&mut self, now: Time, out: &mut Outbox) {
         if self.groups.iter().any(Group::is_learner) || !self.shared.skips_idle_parts {
             self.dismiss_learners(now, out);
             self.drop_needless_copies();
@@ -388,11 +429,13 @@ impl Replicas {
             self.groups[OWN].end_upgrade(&mut self.shared.turn(now, out));
         }
         std::mem::take(&mut self.stalled_reads).into_iter().for_each(|read| self.start_read(read));
+        // Besides writing entries, which the disk notes, these two only poll and let guardians back in.
+        let is_idle = !self.writer.has_unpolled() && !self.groups[OWN].masks_any();
+        let quiet = self.shared.quiet.filter(|_| is_idle);
         let turn = &mut self.shared.turn(now, out);
         self.witnessing.flush(self.forced, &mut self.writer, &mut self.groups[OWN], turn);
         self.writer.flush(&mut self.groups[OWN], turn);
-        self.groups.iter_mut().for_each(|group| group.flush(turn));
-        self.groups.iter_mut().for_each(|group| group.store.repeat_promises(turn.disk));
+        self.shared.quiet = quiet;
     }
 
     /// Takes the oldest event.
@@ -409,20 +452,14 @@ impl Replicas {
     /// When [`Self::flush`] should be called even if all is idle, to look for dead guardians, or
     /// to put the log to rest.
     pub fn look_at(&self) -> Option<Time> {
-        let log = [
+        earliest([
+            self.timers_of_groups().look_at,
             self.cleaner.look_at(),
             self.scrubber.look_at(),
             self.witnessing.look_at(),
             self.shared.disk.sync_at(),
             self.shared.disk.log.mark_at(),
-        ];
-        self.groups
-            .iter()
-            .filter(|_| self.put_off.is_none())
-            .map(Group::look_at)
-            .chain(log)
-            .flatten()
-            .min()
+        ])
     }
 
     /// Before a stop, in place of [`Self::flush`]: saves, and has a label name the log's end. True once
@@ -437,16 +474,13 @@ impl Replicas {
     /// When [`Self::flush`] must be called at the latest, for work that is under way.
     pub fn wake_at(&self) -> Option<Time> {
         let disk = &self.shared.disk;
-        let groups = self.groups.iter().map(|group| group.wake_at(disk));
-        let groups =
-            groups.chain(self.groups.iter().map(|it| it.dismissal_at(self.shared.directory.grace)));
-        let others = [
+        earliest([
+            self.timers_of_groups().wake_at,
             self.writer.wake_at(),
             self.witnessing.wake_at(),
             self.cleaner.wake_at(disk),
             disk.log.wake_at(),
-        ];
-        groups.filter(|_| self.put_off.is_none()).chain(others).flatten().min()
+        ])
     }
 
     /// Whether the cleaner may yet win room back.
@@ -495,8 +529,8 @@ impl Replicas {
     }
 
     fn drain_disk(&mut self, now: Time, out: &mut Outbox) {
-        let turn = &mut self.shared.turn(now, out);
-        while let Some(done) = turn.disk.poll() {
+        while let Some(done) = self.shared.disk.poll() {
+            let turn = &mut self.shared.turn(now, out);
             match done {
                 Done::Synced => {
                     self.groups.iter_mut().for_each(|group| group.handle_synced(turn));

@@ -17,6 +17,16 @@ pub(super) struct Shared {
     pub handed_over: Vec<Roster>,
     pub answer_time: Duration,
     pub skips_idle_parts: bool,
+    /// None while anything unusual goes on, and once a turn has been lent. A steady group needs one to change.
+    pub quiet: Option<Quiet>,
+}
+
+/// The groups have had no input since a flush, which found these timers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Quiet {
+    pub since: Time,
+    pub wake_at: Option<Time>,
+    pub look_at: Option<Time>,
 }
 
 /// All that a part needs of the world to handle one input.
@@ -35,7 +45,9 @@ pub(super) struct Turn<'a> {
 }
 
 impl Shared {
+    /// Whoever takes one has the next flush look at every group, the cleaner and the disk.
     pub fn turn<'a>(&'a mut self, now: Time, out: &'a mut Outbox) -> Turn<'a> {
+        self.quiet = None;
         let Self { answer_time, skips_idle_parts, .. } = *self;
         let Self { disk, rng, events, directory, handed_over, .. } = self;
         Turn { now, answer_time, skips_idle_parts, disk, rng, events, directory, handed_over, out }

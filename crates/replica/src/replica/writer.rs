@@ -177,6 +177,11 @@ impl Writer {
         self.last_forced.max(self.settled) < self.last_batch()
     }
 
+    /// Whether some confirmation has no round of polls yet.
+    pub fn has_unpolled(&self) -> bool {
+        self.unpolled.is_some()
+    }
+
     pub fn settled(&self) -> u64 {
         self.settled
     }

@@ -303,15 +303,17 @@ impl Group {
         }
     }
 
-    /// Fires timers.
-    pub fn flush(&mut self, turn: &mut Turn) {
+    /// Fires timers. True if it has only led or followed, for which it heeds nothing but its own inputs and timers.
+    pub fn flush(&mut self, turn: &mut Turn) -> bool {
         if self.is_halted() {
-            return;
+            return false;
         }
-        if !(turn.skips_idle_parts && self.is_steady(turn)) {
+        let is_steady = self.is_steady(turn);
+        if !(is_steady && turn.skips_idle_parts) {
             self.tick_backfill(turn);
             if self.is_learner() {
-                return self.tick_pull(turn);
+                self.tick_pull(turn);
+                return false;
             }
             self.tick_mending(turn);
             self.tick_recovery(turn);
@@ -328,6 +330,7 @@ impl Group {
             self.tick_thrift(turn);
         }
         self.assert_invariants();
+        is_steady
     }
 
     /// It only leads or follows, and none of the protocols around Raft has anything to do. That is the usual state.
