@@ -95,6 +95,8 @@ pub(crate) struct Streams {
     asks_for_room_at: Time,
     /// Some server's redo would be refused, unless the disks have got room since they last said.
     is_short_of_room: bool,
+    /// The most of the log that any server has taken in this run. It spares a look at each of them in every turn.
+    used_bytes_max: u64,
     scans: FxHashMap<u64, (SessionId, Scan)>,
     last_scan: u64,
     previews: Previews,
@@ -212,8 +214,12 @@ impl Streams {
             }
             must_wait
         });
-        self.is_short_of_room = self.cursors.values().any(|it| it.is_short_of_room(cx, room));
         let left = room.saturating_sub(cx.replicas.backlog_bytes() as u64);
+        let is_ample = left / 2 >= self.used_bytes_max.max(cx.config.segment_bytes.into());
+        if !cx.runs(is_ample && !self.is_short_of_room && self.withheld.is_empty()) {
+            return;
+        }
+        self.is_short_of_room = self.cursors.values().any(|it| it.is_short_of_room(cx, room));
         for (&session, cursor) in &mut self.cursors {
             if cursor.is_out_of_room(&cx.config, left) {
                 cursor.ask_for_small_checkpoint(cx, session, self.quota);
@@ -347,6 +353,7 @@ impl Streams {
         }
         cx.replicas.write(record.into());
         cursor.ask_for_checkpoint_if_due(cx, session, quota);
+        self.used_bytes_max = cursor.used_bytes().max(self.used_bytes_max);
         Ok(())
     }
 
@@ -446,6 +453,7 @@ impl Streams {
                     self.previews.finish(cx, session, !in_doubt.is_empty());
                     bookmarks::give(cx, session, next, Occasion::Attached);
                     let (tail, next) = (tail - cursor.shift, next - cursor.shift);
+                    self.used_bytes_max = cursor.used_bytes().max(self.used_bytes_max);
                     self.cursors.insert(session, cursor);
                     cx.notify(session, Attached { tag, tail, next, in_doubt });
                 }
