@@ -1,6 +1,6 @@
 # How long a hot lock is held
 
-> Learners are gone since [the commit with one force](one-force.md). The rest stands.
+> Learners went with [the commit with one force](one-force.md), and are back as [watchers](paced-links.md). The rest stands.
 
 ## The problem
 With the coordinator log, 16 VMs no longer jammed, but p99 was up to 2.5 times that of the bare pattern, and seconds when the hypervisor withheld a

@@ -1,5 +1,7 @@
 # The commit with one force, on many machines
 
+> [Paced links](paced-links.md) have replaced the spacing of a congested host. The rest stands.
+
 ## The questions
 On one machine 40 hosts share a disk, and [that disk is their limit](commit-roofline.md). A round trip there is nearly free. Between virtual machines it is the other way round. So one machine cannot answer these:
 

@@ -72,6 +72,8 @@ pub struct Outbox {
     counters: FxHashMap<&'static str, u64>,
     /// The marker of this cut goes ahead of every message.
     pub cut: Option<u64>,
+    /// The peers whose links must hold nothing back in this turn.
+    pub hurried: Vec<HostId>,
     /// How long commits have taken.
     pub commit_times: Histogram,
     /// How long forces have taken.
@@ -134,6 +136,7 @@ impl Outbox {
             | Message::ReadCopy(_)
             | Message::CopyPage(_) => "messages_transfers",
             Message::Witnessed(_) | Message::Prove(_) => "messages_proofs",
+            Message::Deciding(_) | Message::Stored(_) => "messages_watchers",
             Message::News(_) | Message::AskNews(_) => "messages_news",
             Message::Inquire(_) | Message::Verdicts(_) | Message::Suspect(_) => {
                 "messages_inquiries"
@@ -150,6 +153,18 @@ impl Outbox {
             self.push(Output::Message(to, marker.into()));
         }
         self.push(Output::Message(to, message));
+    }
+
+    /// Has all that waits for this peer leave in this turn, even if its link is paced.
+    pub fn hurry(&mut self, peer: HostId) {
+        if !self.hurried.contains(&peer) {
+            self.hurried.push(peer);
+        }
+    }
+
+    /// Those that have yet to be taken, oldest first.
+    pub fn outputs_mut(&mut self) -> &mut VecDeque<Output> {
+        &mut self.outputs
     }
 
     /// Takes the oldest output.

@@ -15,6 +15,7 @@ impl Message {
             Self::Prepare(it) => Some(&mut it.news),
             Self::Voted(it) => Some(&mut it.news),
             Self::Commit(it) => Some(&mut it.news),
+            Self::Deciding(it) => Some(&mut it.news),
             Self::Abort(it) => Some(&mut it.news),
             Self::Verdicts(it) => Some(&mut it.news),
             Self::ClaimAnswer(it) => Some(&mut it.news),

@@ -196,7 +196,8 @@ impl Comparison {
         }
     }
 
-    fn see(&mut self, mark: Watermark, replicas: &mut Replicas) {
+    /// Has another host's watermark logged ahead of the next record.
+    pub fn see(&mut self, mark: Watermark, replicas: &mut Replicas) {
         if !self.seen.has_run_of(&mark) {
             // It has started again, perhaps from a backup.
             self.told.remove(&mark.host);

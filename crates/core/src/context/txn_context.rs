@@ -6,7 +6,7 @@ use amalgam_wire::{
     Abort, HostId, Reason, TxnId,
     local::{Notice, Refused},
     peer::Message,
-    record::NewsRow,
+    record::{NewsRow, Watermark},
 };
 use rustc_hash::FxHashMap;
 
@@ -114,6 +114,11 @@ impl TxnContext<'_> {
     /// The hosts with which this one has yet to [compare](crate::comparison) its log.
     pub fn uncompared(&self) -> &BTreeSet<HostId> {
         self.comparison.uncompared()
+    }
+
+    /// Notes that another host's log has committed so far, before that host could say so.
+    pub fn see(&mut self, mark: Watermark) {
+        self.comparison.see(mark, self.log.replicas);
     }
 
     /// Has `asker` compare its log with `host` through this host, and through its neighbour in the transaction.

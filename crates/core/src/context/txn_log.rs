@@ -4,8 +4,6 @@
 //! give a [`Ticket`], which a later event covers. What is forced reaches the [`Ledger`], which knows the outcomes.
 //! Elections, members and segments stay behind this type.
 
-use std::time::Duration;
-
 use amalgam_wire::{
     HostId, Outcome, TxnId,
     peer::Settled,
@@ -16,7 +14,7 @@ use super::Groups;
 use crate::{
     Config, Outbox, Time,
     ledger::Ledger,
-    replica::{Replicas, Standing, Ticket},
+    replica::{Haste, Replicas, Standing, Ticket},
 };
 
 /// With this much waiting for the disks, new work would only wait behind it.
@@ -24,6 +22,9 @@ const BACKLOG_BYTES_MAX: usize = 64 << 20;
 
 /// A host votes from memory only while no more than this waits for its own log. That bounds what others hold for it.
 pub(crate) const UNLOGGED_BYTES_MAX: usize = 4 << 20;
+
+/// The version of the protocol from which a batch may be urgent, or have watchers.
+const HASTE_SINCE: u32 = 12;
 
 pub(crate) struct TxnLog<'a> {
     pub(super) now: Time,
@@ -78,9 +79,24 @@ impl TxnLog<'_> {
         self.replicas.send_proofs();
     }
 
-    /// Sets the least time between two entries.
-    pub fn space_entries(&mut self, spacing: Duration) {
-        self.replicas.space_entries(spacing);
+    /// It grows with each request for a proof, a force or a confirmation.
+    pub fn last_ticket(&self) -> Ticket {
+        self.replicas.last_ticket()
+    }
+
+    /// See [`Replicas::hurry`].
+    pub fn hurry(&mut self, haste: Haste) {
+        if self.config.placement.protocol() >= HASTE_SINCE {
+            self.replicas.hurry(haste);
+        }
+    }
+
+    /// See [`Replicas::watch`].
+    pub fn watch(&mut self, watcher: HostId, txn: TxnId, ballots: &[u32]) {
+        let is_understood = self.config.placement.protocol() >= HASTE_SINCE;
+        if (is_understood || planted!("watchers-before-the-upgrade")) && self.has_guardians() {
+            self.replicas.watch(watcher, txn, ballots);
+        }
     }
 
     /// Asks for all records so far to be on the disks of a majority.

@@ -51,6 +51,11 @@ impl Host {
             cx.send(blocking.txn.birth, blocking);
         }
         let (round_trip, awaited_since) = txns.take_round_trip();
+        let guardians = cx.replicas.guardians(cx.config.host);
+        let discount = |took| cx.peers.pacing.discount(cx.now, guardians, took);
+        let round_trip = round_trip.map(discount);
+        let awaited_since =
+            awaited_since.map(|at| at + (cx.now.since(at) - discount(cx.now.since(at))));
         let signals = Signals {
             hosts: cx.config.placement.hosts(),
             is_strained: cx.strain.is_high(),

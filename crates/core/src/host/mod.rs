@@ -306,6 +306,7 @@ impl Host {
         if !std::mem::replace(&mut self.was_short_of_space, is_short) && is_short {
             self.streams.handle_short_of_space(&mut self.cx);
         }
+        self.cx.peers.pacing.flush(now, &mut self.cx.out);
     }
 
     /// Says which new work the host takes from now on.

@@ -302,6 +302,8 @@ impl Host {
             | Message::Prove(_)
             | Message::Prepare(_)
             | Message::Commit(_)
+            | Message::Deciding(_)
+            | Message::Stored(_)
             | Message::Cancel(_)
             | Message::Abort(_)
             | Message::Objection(_)
@@ -401,9 +403,13 @@ impl Host {
             Event::Confirmed(ticket) => txns.handle_confirmed(&mut cx.for_txns(), ticket),
             Event::Advanced(group) => txns.handle_advanced(&mut cx.for_txns(), group),
             // A guardian's map may lack a host that its ward knows.
-            Event::Witnessed(to, _) if to >= cx.config.placement.hosts() => {}
+            Event::Witnessed(to, _) | Event::Deciding(to, _) | Event::Stored(to, _)
+                if to >= cx.config.placement.hosts() => {}
             Event::Witnessed(to, it) if to == cx.config.host => cx.loopback.push_back(it.into()),
             Event::Witnessed(to, it) => cx.out.send(to, it),
+            Event::Deciding(to, it) => cx.send(to, *it),
+            Event::Stored(to, it) if to == cx.config.host => cx.loopback.push_back(it.into()),
+            Event::Stored(to, it) => cx.out.send(to, it),
             Event::Read(token, records) if Backups::has_read(token) => {
                 self.backups.handle_read(token, records)
             }

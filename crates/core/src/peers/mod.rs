@@ -19,6 +19,8 @@
 //! [news](crate::news) tells everybody, and no transaction that blocks others waits out the silence. A wrong verdict costs an abort,
 //! never a wrong answer.
 
+mod pacing;
+
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use amalgam_wire::{
@@ -27,6 +29,7 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashMap;
 
+use self::pacing::Pacing;
 use crate::{Config, Outbox, Time, hedge::Hedge, overload::Strain};
 
 /// Silence is measured in steps of this length, or of four round trips, up to the second length.
@@ -145,6 +148,7 @@ pub(crate) struct Peers {
     answers: (Time, Answers),
     /// When each was last late.
     late: FxHashMap<HostId, Time>,
+    pub pacing: Pacing,
 }
 
 /// Who is checked, and when.
@@ -164,6 +168,7 @@ impl Peers {
             answer_time_min: Duration::ZERO,
             answers: Default::default(),
             late: FxHashMap::default(),
+            pacing: Pacing::default(),
         }
     }
 
@@ -273,7 +278,8 @@ impl Peers {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        (!self.debtors.is_empty()).then_some(self.tick_at)
+        let tick_at = (!self.debtors.is_empty()).then_some(self.tick_at);
+        tick_at.into_iter().chain(self.pacing.wake_at()).min()
     }
 
     fn spend(&mut self, now: Time, urgency: Urgency) -> bool {
@@ -300,6 +306,7 @@ impl Peers {
     /// Only an answer shows that a peer is up: one that merely talks may not be hearing us.
     /// Says whether it was down until now.
     pub fn heard(&mut self, now: Time, host: HostId, message: &Message) -> bool {
+        self.pacing.note_message(now, host, message);
         let was_down = self.health(host) == Health::Down;
         let is_answer =
             matches!(message, Message::Pong(_) | Message::Return(_) | Message::Voted(_));
@@ -325,6 +332,7 @@ impl Peers {
     }
 
     pub fn link_lost(&mut self, now: Time, host: HostId) {
+        self.pacing.handle_link_lost(host);
         let debtor = self.debtors.entry(host).or_insert_with(|| {
             self.peers[host as usize].wanted_at = now;
             Debtor::default()

@@ -4,22 +4,23 @@
 //! each other closely. Their caller most likely waits for all of them, so the first waits a moment for the others,
 //! and all share one entry. At the root, the records of its calls wait for its local replies in the same way.
 //!
-//! When packets queue, it is quicker to send fewer. A host whose round trips have grown is *congested*. It spaces its
-//! entries out, so that more records share each. Its guardians then tell only itself that they have an entry, and not
-//! each caller, and it sends the returns once they are proved. That takes half a round trip more, and a third fewer packets.
+//! While its links are [paced](crate::peers), a host's guardians tell only itself that they have an entry, and not each
+//! caller. It sends the returns once they are proved. That takes half a round trip more, and saves three packets of each.
+//!
+//! A *contended* transaction saves no packets, since others wait for as long as it does. That is a retry, or one that has
+//! waited for a lock or has been waited for. On a full network it waits for packets most of all, and so saves them too.
 
 use std::time::Duration;
 
-use amalgam_wire::{TxnId, peer::Message};
+use amalgam_wire::{Marks, TxnId, peer::Message};
 
 use super::table::Table;
-use crate::{Time, context::TxnContext};
+use crate::{Time, context::TxnContext, replica::Haste};
 
 /// The wait is at most so many times [`crate::Config::force_pace`].
 const PACES_MAX: u32 = 4;
 
-/// A congested host's entries are as far apart as its packets are delayed, up to this.
-const SPACING_MAX: Duration = Duration::from_millis(8);
+const CONTENDED: Marks = Marks::WAITED.union(Marks::BLOCKER).union(Marks::RETRY);
 
 #[derive(Default)]
 pub(super) struct Batching {
@@ -36,8 +37,6 @@ impl Batching {
     }
 
     pub fn flush(&mut self, cx: &mut TxnContext, table: &Table) {
-        let spacing = is_congested(cx).then(|| cx.strain.queueing.min(SPACING_MAX));
-        cx.log.space_entries(spacing.unwrap_or_default());
         if self.txns.is_empty() {
             return;
         }
@@ -58,11 +57,17 @@ impl Batching {
 }
 
 /// Whether this return or vote is to wait until its own host has the proof.
-pub(super) fn is_proved_first(cx: &TxnContext, _: &Message) -> bool {
-    is_congested(cx)
+pub(super) fn is_proved_first(cx: &TxnContext, message: &Message) -> bool {
+    cx.peers.pacing.is_on() && !matches!(message, Message::Return(it) if passes(cx, it.marks))
 }
 
-/// Its round trips take 2 ms longer than the quickest, on average.
-fn is_congested(cx: &TxnContext) -> bool {
-    cx.strain.queueing > Duration::from_millis(2)
+/// The transaction has just asked for a proof or a force.
+pub(super) fn hurry_if_contended(cx: &mut TxnContext, txn: TxnId) {
+    if passes(cx, cx.marks.of(txn)) {
+        cx.log.hurry(if cx.peers.pacing.is_on() { Haste::AtOnce } else { Haste::ToAll });
+    }
+}
+
+fn passes(cx: &TxnContext, marks: Option<u32>) -> bool {
+    Marks::from(marks).intersects(CONTENDED) && !cx.peers.pacing.is_full()
 }

@@ -55,6 +55,8 @@ impl Manager {
                     it.handle_commit(cx, shared, from, commit)
                 });
             }
+            Message::Deciding(deciding) => self.handle_deciding(cx, from, deciding),
+            Message::Stored(word) => self.handle_stored(cx, from, word),
             Message::Heard(heard) => {
                 self.step(cx, heard.txn, |it, cx, _| it.handle_heard(cx, from));
             }

@@ -20,8 +20,8 @@
 //! | [`coordinator`] | at the root: the decision, and the owner | the log, the owner |
 //! | [`recovery`] | inquiries about missing outcomes, and the forgetting of old ones | the log, other groups |
 //!
-//! All of them see the host through a [`TxnContext`]. They pass the signs of load on, and only [`batching`] and
-//! [`proofs`] change what is sent because of congestion.
+//! All of them see the host through a [`TxnContext`]. They pass the signs of load on, and only [`batching`] and a
+//! [`watcher`] change what is sent because of them.
 
 mod batching;
 mod branch;
@@ -42,6 +42,7 @@ mod shared;
 mod stop;
 mod table;
 mod waiver;
+mod watcher;
 mod withheld;
 
 use std::time::Duration;
@@ -96,6 +97,7 @@ pub(crate) struct Manager {
     last_calls: FxHashMap<HostId, Stamp>,
     bearers: Bearers,
     batching: Batching,
+    watcher: watcher::Watcher,
     forgetter: Forgetter,
     /// The version of the news that all branches have been checked against.
     heeded_news: u64,
@@ -286,7 +288,11 @@ impl Manager {
         step: impl FnOnce(&mut Branch, &mut TxnContext, &mut Shared) -> T,
     ) -> Option<T> {
         let branch = self.table.get_mut(txn)?;
+        let ticket = cx.log.last_ticket();
         let result = step(branch, cx, &mut self.shared);
+        if cx.log.last_ticket() > ticket {
+            batching::hurry_if_contended(cx, txn);
+        }
         branch.check();
         branch.note_time(cx.now);
         if self.shared.proofs.take_asked() {

@@ -356,7 +356,8 @@ impl Proofs {
         host: HostId,
         Proof { entry, guardians }: Proof,
     ) -> &mut Wait {
-        let ask_at = cx.now + self.hedge.delay().min(HEDGE_DELAY_MAX);
+        let ask_at =
+            cx.now + (self.hedge.delay() + cx.peers.pacing.interval()).min(HEDGE_DELAY_MAX);
         let new = || Wait {
             messages: Vec::new(),
             ticket: Ticket::default(),

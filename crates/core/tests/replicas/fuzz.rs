@@ -407,6 +407,29 @@ fn what_was_proved_is_in_the_log_unless_the_host_is_told_to_fence() {
 }
 
 #[test]
+fn what_a_quorum_has_told_a_watcher_is_committed() {
+    let run = |seed: u64| {
+        let replicas = [4, 6, 2, 3, 4, 5, 6][seed as usize % 7];
+        let spoiling = match replicas >= 4 && seed.is_multiple_of(4) {
+            true => Spoiling::TwoWipedAtOnce,
+            false => Spoiling::OneAtATime,
+        };
+        let mut world = world_of(seed, replicas, replicas);
+        world.truth.has_watcher = true;
+        Fuzzer::run_in(world, seed, spoiling, Duration::ZERO).truth.commits_watched
+    };
+    let (mut watched, mut failed) = (0, Vec::new());
+    for seed in seeds() {
+        match panic::catch_unwind(|| run(seed)) {
+            Ok(commits) => watched += commits,
+            Err(_) => failed.push(seed),
+        }
+    }
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+    assert!(watched > 0);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     let [first, second] = [1, 1].map(|seed| Fuzzer::run(seed, Spoiling::OneAtATime));
     assert_eq!(first.messages_sent, second.messages_sent);

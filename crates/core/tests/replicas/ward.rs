@@ -1,15 +1,15 @@
 //! What a host does with its log, and the checks on what it gets back.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use amalgam_core::{
     Time,
-    replica::{Event, Memory, Replicas, Ticket},
+    replica::{Event, Memory, Replicas, Ticket, quorum},
 };
 use amalgam_wire::{
     HostId, Lsn, Outcome, TxnId,
-    peer::Witnessed,
-    record::{Data, Decided, Record, Tail, Witnesses},
+    peer::{Stored, Witnessed},
+    record::{Data, Decided, Record, Run, Tail, Witnesses},
     replica::Point,
 };
 use bytes::Bytes;
@@ -40,6 +40,11 @@ pub struct Truth {
     pub proofs: usize,
     /// How often a new run has been told that its log has all that was proved.
     pub whole_memories: usize,
+    /// Somebody watches each decision, and hears every word at once.
+    pub has_watcher: bool,
+    /// For each word: who has given it, and the decisions that it is about.
+    words: HashMap<Stored, (BTreeSet<HostId>, Vec<TxnId>)>,
+    pub commits_watched: usize,
 }
 
 impl Truth {
@@ -50,6 +55,19 @@ impl Truth {
             let outcome = ledger.outcome(txn);
             if outcome != Outcome::Undecided {
                 assert_eq!(*self.outcomes.entry(txn).or_insert(outcome), outcome, "{txn}");
+            }
+        }
+    }
+
+    /// What a watcher takes for committed, no ledger may ever say otherwise of.
+    fn note_stored(&mut self, from: HostId, word: Stored) {
+        let (needed, term) = (quorum(word.incarnations.len()), word.entry.position.term);
+        let (holders, txns) = self.words.entry(word).or_default();
+        if holders.insert(from) && holders.len() == needed {
+            for &txn in txns.iter().filter(|txn| txn.term == term) {
+                let known = self.outcomes.insert(txn, Outcome::Committed);
+                assert_ne!(known, Some(Outcome::Aborted), "a watcher commits {txn}");
+                self.commits_watched += 1;
             }
         }
     }
@@ -121,6 +139,9 @@ impl Ward {
         self.sequence += 1;
         let txn = TxnId { birth: self.host, term: self.term.unwrap(), sequence: self.sequence };
         replicas.write(Record::Decided(Decided { txn, ..Decided::default() }));
+        if truth.has_watcher {
+            replicas.watch(0, txn, &[]);
+        }
         self.close_gap(replicas, truth);
         if !truth.listeners.is_empty() && replicas.can_prove(self.now) {
             self.proofs.extend(truth.listeners.iter().map(|&it| (replicas.prove(it), self.next)));
@@ -200,6 +221,8 @@ impl Ward {
                 }
             }
             Event::Witnessed(_, witnessed) => truth.note_witness(self.host, witnessed),
+            Event::Deciding(_, it) => truth.words.entry(it.word).or_default().1.push(it.txn),
+            Event::Stored(_, word) => truth.note_stored(self.host, word),
             Event::Read(token, records) => self.check_read(token, records, replicas, truth),
         }
     }
@@ -216,6 +239,9 @@ impl Ward {
             let beyond = (self.host, server, stream.next);
             assert!(*latest > self.run || !truth.forced.contains_key(&beyond), "lost {beyond:?}");
             assert!(stream.tail <= truth.tails.get(&(self.host, server)).copied().unwrap_or(0));
+        }
+        if truth.has_watcher {
+            replicas.write(Run { host: self.host, id: replicas.run(), generation: 0 }.into());
         }
         self.audit(replicas);
     }

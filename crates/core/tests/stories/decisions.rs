@@ -18,6 +18,11 @@ fn after_a_wait_on(mut stage: Stage, store_host: HostId) -> (Stage, Process, Pro
     (stage, owner, store, txn)
 }
 
+/// Without this message a host cannot watch the decision, and only the root could tell it.
+fn is_for_a_watcher(message: &Message) -> bool {
+    matches!(message, Message::Deciding(_))
+}
+
 fn is_append(message: &Message) -> bool {
     matches!(message, Message::Replica(it) if matches!(it.body, Some(Body::Append(_))))
 }
@@ -26,7 +31,7 @@ fn is_append(message: &Message) -> bool {
 fn a_decision_that_the_guardians_hold_commits_although_the_root_dies_before_it_knows() {
     for store_host in [4, 2] {
         let (mut stage, owner, store, txn) = after_a_wait(store_host);
-        stage.lose(|_, to, _| to == 0);
+        stage.lose(|_, to, it| to == 0 || is_for_a_watcher(it));
         stage.commit(owner, txn);
         assert_eq!([owner, store].map(|it| stage.next(it)), [None, None]);
 
@@ -115,7 +120,7 @@ fn a_replica_that_has_lost_its_disk_since_it_spoke_makes_no_majority() {
 #[test]
 fn a_store_that_loses_power_before_the_root_knows_waits_for_its_redo() {
     let (mut stage, owner, store, txn) = after_a_wait(4);
-    stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
+    stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)) || is_for_a_watcher(it));
     stage.commit(owner, txn);
     assert_eq!(stage.next(store), None);
 
@@ -133,7 +138,6 @@ fn a_store_that_loses_power_before_the_root_knows_waits_for_its_redo() {
 fn nobody_in_a_deep_tree_lets_go_before_the_root_knows() {
     let mut stage = Stage::new(12);
     let (owner, stores) = (stage.owner(0), [4, 5, 6].map(|host| stage.server(host, "store")));
-    stage.contended.push(stores[1]);
     let txn = stage.begin(owner);
     stores.into_iter().for_each(|it| stage.offer(it, txn, Vote::Recoverable));
     stage.call(txn, &[&[owner], &stores[..]].concat());

@@ -207,53 +207,6 @@ fn a_vote_is_freed_although_its_birth_host_has_forgotten_giving_out_the_id() {
     assert!(!stage.ended(store));
 }
 
-/// Host 4's guardians have taken 10 ms over each of its last proofs.
-fn congested() -> (Stage, Process, Process) {
-    let (mut stage, owner, store) = warm(Stage::new(12), 4);
-    let local = stage.owner(4);
-    for delay_ms in [0; 2].into_iter().chain([10; 40]) {
-        stage.lose(|_, to, _| to == 4);
-        let txn = stage.write_once(local, store);
-        stage.pass_ms(delay_ms);
-        stage.deliver_lost();
-        assert_eq!(stage.returned(local), Ok(()));
-        stage.commit(local, txn);
-        stage.pass_ms(10);
-        assert!(stage.finished(local).is_ok() && stage.ended(store));
-    }
-    (stage, owner, store)
-}
-
-#[test]
-fn a_congested_host_sends_a_return_only_once_its_guardians_have_proved_it() {
-    let (mut stage, owner, store) = congested();
-    stage.lose(|from, to, _| from == 4 && to > 5);
-    stage.write_once(owner, store);
-    stage.pass_ms(100);
-    assert_eq!(stage.next(owner), None, "one guardian is no proof");
-    stage.hang_disks(4..8);
-    stage.deliver_lost();
-    assert_eq!(stage.returned(owner), Ok(()));
-    assert_eq!(stage.counter(4, "returns_proved_first"), 1);
-}
-
-#[test]
-fn a_congested_host_gathers_its_returns_in_one_entry_and_needs_no_word_to_the_caller() {
-    let (mut stage, owner, store) = congested();
-    stage.lose(|from, to, it| from > 4 && to == 0 && matches!(it, Message::Witnessed(_)));
-    let entries = stage.counter(4, "lazy_batches");
-    for _ in 0..5 {
-        let other = stage.owner(0);
-        stage.write_once(other, store);
-    }
-    let txn = stage.write_once(owner, store);
-    stage.pass_ms(10);
-    assert_eq!(stage.returned(owner), Ok(()));
-    assert!(stage.counter(4, "lazy_batches") <= entries + 2 && stage.lost.is_empty());
-    stage.commit(owner, txn);
-    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-}
-
 #[test]
 fn a_large_reply_is_proved_however_long_it_has_queued_for_its_link() {
     let (mut stage, owner, store) = warm(Stage::new(12), 4);

@@ -141,13 +141,22 @@ fn a_group_of_five_is_reopened_from_three() {
 
 #[test]
 fn a_commit_that_no_host_has_learnt_is_kept() {
+    keep_a_commit_that_the_root_has_not_learnt(false);
+}
+
+#[test]
+fn a_commit_that_only_a_watcher_has_learnt_is_kept() {
+    keep_a_commit_that_the_root_has_not_learnt(true);
+}
+
+fn keep_a_commit_that_the_root_has_not_learnt(is_watched: bool) {
     let mut stage = Stage::new(8);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
-    stage.contended.push(store);
+    stage.contended.extend(is_watched.then_some(store));
     let txn = stage.work(owner, &[store], Vote::Recoverable);
     stage.lose(|_, to, _| to == 0 || to == 3);
     stage.commit(owner, txn);
-    assert_eq!(stage.next(store), None);
+    assert!(if is_watched { stage.ended(store) } else { stage.next(store).is_none() });
     [0, 1].into_iter().for_each(|host| stage.crash(host));
     stage.heal();
 
@@ -155,7 +164,7 @@ fn a_commit_that_no_host_has_learnt_is_kept() {
     stage.publish(roster, &[2, 3, 6]);
     stage.pass_ms(1000);
     assert_eq!(stage.outcome(5, txn), Outcome::Committed);
-    assert!(stage.ended(store));
+    assert!(is_watched || stage.ended(store));
 }
 
 #[test]

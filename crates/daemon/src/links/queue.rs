@@ -50,6 +50,7 @@ impl Queue {
         | Message::Pong(_)
         | Message::Replica(_)
         | Message::Witnessed(_)
+        | Message::Stored(_)
         | Message::Prove(_)
         | Message::Watermarks(_) = message
         {

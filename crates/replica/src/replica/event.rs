@@ -2,7 +2,7 @@
 
 use amalgam_wire::{
     HostId,
-    peer::{Proof, Witnessed},
+    peer::{Deciding, Proof, Stored, Witnessed},
     record::Data,
 };
 
@@ -28,6 +28,10 @@ pub enum Event {
     Proposed(Ticket, Proof),
     /// This host has witnessed an entry of a group that it guards, and this listener is to be told.
     Witnessed(HostId, Witnessed),
+    /// A decision is in an entry that is on its way to the guardians, and this watcher is to be told.
+    Deciding(HostId, Box<Deciding>),
+    /// This host has such an entry on its disk, of its own group or another, and this watcher is to be told.
+    Stored(HostId, Stored),
     /// The records that were asked for under this token, in order and without gaps.
     Read(u64, Vec<Data>),
 }

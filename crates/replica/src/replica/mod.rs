@@ -17,6 +17,7 @@ mod disk;
 mod ends;
 mod event;
 mod group;
+mod haste;
 mod inspect;
 mod marker;
 mod operator;
@@ -56,6 +57,7 @@ use self::{
 pub use self::{
     event::{Event, Standing, Ticket},
     group::{census_panel, last_resort_epoch, was_refounded_since},
+    haste::Haste,
     inspect::Examined,
     operator::Report,
     quorums::{Quorums, quorum},

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{HostId, Lsn, record::Record};
+use amalgam_wire::{HostId, Lsn, TxnId, record::Record};
 
-use super::{Event, OWN, Replicas, Standing, Ticket, WARD, disk::Reader};
+use super::{Event, Haste, OWN, Replicas, Standing, Ticket, WARD, disk::Reader};
 use crate::{Outbox, Time, ledger::Ledger};
 
 pub(super) struct Read {
@@ -87,9 +87,19 @@ impl Replicas {
         self.writer.send_proofs();
     }
 
-    /// Sets the least time between two entries of this host's log. Forces and proofs wait for it.
-    pub fn space_entries(&mut self, spacing: Duration) {
-        self.writer.spacing = spacing;
+    /// The ticket of the latest proof, force or confirmation that was asked for.
+    pub fn last_ticket(&self) -> Ticket {
+        self.writer.last_ticket()
+    }
+
+    /// Somebody waits for the locks of a transaction that waits for the last record.
+    pub fn hurry(&mut self, haste: Haste) {
+        self.writer.hurry(haste);
+    }
+
+    /// The last record is the decision to commit these ballots. Has the replicas tell `watcher` when they have stored it.
+    pub fn watch(&mut self, watcher: HostId, txn: TxnId, ballots: &[u32]) {
+        self.writer.watch(watcher, txn, ballots);
     }
 
     /// A proof is late: sends to the guardians that rest too, and forces.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId,
+    HostId, TxnId,
     peer::Proof,
     record::{Data, Ended, Pledge, Record, RecordFrame},
     replica::{Batch, BatchId},
@@ -23,6 +23,7 @@ use prost::Message;
 use super::{
     Event, LINGER, Ticket, Turn,
     group::{Condition, Group},
+    haste::{HASTE_BYTES_MAX, Haste, Urgent},
 };
 use crate::{Fatal, Output, Time};
 
@@ -50,6 +51,7 @@ pub struct Writer {
     gathered_bytes: usize,
     /// Those whom the guardians are to tell of the batch that is being gathered.
     listeners: Vec<HostId>,
+    urgent: Urgent,
     /// When the records so far are forced, even if nobody asks for that.
     force_at: Option<Time>,
     /// The last batch that is not lazy.
@@ -77,9 +79,6 @@ pub struct Writer {
     has_forced: bool,
     /// The records that wait for proofs are to leave with the next flush.
     are_proofs_due: bool,
-    /// The least time between two batches that are not full, and when the last was sealed.
-    pub spacing: Duration,
-    sealed_at: Time,
 }
 
 impl Writer {
@@ -129,13 +128,30 @@ impl Writer {
     fn gather(&mut self, record: Record) {
         let frame = RecordFrame { record: Some(record) };
         let bytes = frame.encoded_len();
-        if self.gathered_bytes + bytes + 5 * self.listeners.len() > self.batch_bytes_max {
+        if bytes > self.room() {
             self.seal();
             // Only a force makes room for more.
             self.last_forced = self.last_sealed();
         }
         self.gathered.push(frame);
         self.gathered_bytes += bytes;
+    }
+
+    /// How many more bytes fit the batch that is being gathered.
+    fn room(&self) -> usize {
+        self.batch_bytes_max.saturating_sub(self.gathered_bytes + 5 * self.listeners.len())
+    }
+
+    pub fn hurry(&mut self, haste: Haste) {
+        self.urgent.hurry(self.last_batch(), haste);
+    }
+
+    pub fn watch(&mut self, watcher: HostId, txn: TxnId, ballots: &[u32]) {
+        self.urgent.watch(self.last_batch(), watcher, txn, ballots);
+    }
+
+    pub fn last_ticket(&self) -> Ticket {
+        self.last_ticket
     }
 
     pub fn force(&mut self) -> Ticket {
@@ -202,9 +218,7 @@ impl Writer {
             let until = turn.now + if is_news { LINGER_BRIEFLY } else { LINGER };
             self.force_at = self.force_at.into_iter().chain([until]).min();
         }
-        if self.spacing.is_zero() || self.sealed_at + self.spacing <= turn.now {
-            self.seal_if_due(group, turn);
-        }
+        self.seal_if_due(group, turn);
         if self.open.is_some() {
             self.propose(group, turn);
             if let Some(ticket) = self.unpolled.take() {
@@ -234,10 +248,7 @@ impl Writer {
         } else if has_proofs {
             turn.out.count("lazy_batches");
             self.seal();
-        } else {
-            return;
         }
-        self.sealed_at = turn.now;
     }
 
     /// Reports what the group has achieved.
@@ -286,15 +297,8 @@ impl Writer {
 
     pub fn wake_at(&self) -> Option<Time> {
         let must_poll = self.open.is_some() && self.unpolled.is_some();
-        if self.has_written > 0 || must_poll {
-            return Some(Time::default());
-        }
-        let next_at =
-            if self.spacing.is_zero() { Time::default() } else { self.sealed_at + self.spacing };
-        match self.has_forced || self.are_proofs_due {
-            true => Some(next_at),
-            false => self.force_at.map(|at| at.max(next_at)),
-        }
+        let is_due = self.has_written > 0 || must_poll || self.has_forced || self.are_proofs_due;
+        if is_due { Some(Time::default()) } else { self.force_at }
     }
 
     /// Whether this run wrote that batch before its machine was set back.
@@ -318,10 +322,15 @@ impl Writer {
             return;
         }
         let number = self.last_sealed() + 1;
-        let id = BatchId { run: self.run, number };
-        let (records, listeners) =
+        let mut batch = Batch { id: BatchId { run: self.run, number }, ..Batch::default() };
+        // A full batch does without, which costs only time.
+        if self.room() >= HASTE_BYTES_MAX {
+            batch.watchers = self.urgent.watchers_of(number);
+            batch.is_urgent = (self.urgent.haste_from(number) > Haste::None).then_some(true);
+        }
+        (batch.records, batch.listeners) =
             (std::mem::take(&mut self.gathered), std::mem::take(&mut self.listeners));
-        let batch = Batch { id, records, heard: None, listeners }.encode_to_vec();
+        let batch = batch.encode_to_vec();
         self.gathered_bytes = 0;
         self.sealed_bytes += batch.len();
         self.sealed.push_back(batch.into());
@@ -337,7 +346,7 @@ impl Writer {
             // A pass of the cleaner may have to write again what is not yet applied.
             let has_room = in_flight + taken < turn.disk.limits.frame_bytes
                 && !turn.disk.is_overloaded()
-                && !turn.disk.log.is_cramped(2 * taken);
+                && !turn.disk.log.lacks_spares_for(2 * taken);
             taken += batch.len();
             has_room
         });
@@ -347,8 +356,10 @@ impl Writer {
         }
         let first = self.settled + self.proposed.len() as u64 + 1;
         let guardians = group.quorum() as u32 - 1;
-        for (number, entry) in (first..).zip(group.propose(batches, first > self.last_forced, turn))
-        {
+        let (is_lazy, haste) = (first > self.last_forced, self.urgent.haste_from(first));
+        let entries = group.with_haste(haste, turn, |it, turn| it.propose(batches, is_lazy, turn));
+        for (number, entry) in (first..).zip(entries) {
+            self.urgent.announce(BatchId { run: self.run, number }, entry, group, turn);
             self.proposed.push_back(entry.checksum);
             if let Some(ticket) = take_done(&mut self.proofs, number) {
                 turn.events.push_back(Event::Proposed(ticket, Proof { entry, guardians }));

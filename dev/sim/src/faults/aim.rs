@@ -87,7 +87,7 @@ impl Moment {
                 Message::Voted(_) => Self::Voted,
                 Message::Witnessed(_) | Message::Prove(_) => Self::Proving,
                 Message::AskNews(_) | Message::News(_) => Self::NewsAsked,
-                Message::Commit(_) => Self::CommitSent,
+                Message::Commit(_) | Message::Deciding(_) | Message::Stored(_) => Self::CommitSent,
                 Message::Abort(_) | Message::Cancel(_) | Message::Objection(_) => Self::AbortSent,
                 Message::Fence(_) | Message::Fenced(_) => Self::Fencing,
                 Message::Inquire(_) | Message::Verdicts(_) => Self::OutcomeAsked,

@@ -55,7 +55,24 @@ impl Branch {
         self.enter(cx.now, State::Deciding);
         if self.role.coordinator().decide(cx, &mut shared.proofs, self.tree.ballots_mut(), work) {
             self.commit_at_root(cx);
+        } else if self.role.coordinator().awaits_logged_decision() {
+            self.name_watchers(cx);
         }
+    }
+
+    /// Where it has had to wait, others most likely wait for it now. Those hosts [watch](crate::txn::watcher) the
+    /// decision, unless an heir or a delayed server needs the commit to go down the tree in order.
+    fn name_watchers(&self, cx: &mut TxnContext) {
+        let ballots = self.tree.ballots();
+        if self.chain.next().is_none() && !self.is_any_delayed() && !cx.peers.pacing.is_full() {
+            for host in ballots.contended_hosts() {
+                cx.log.watch(host, self.txn, &ballots.digests());
+            }
+        }
+    }
+
+    fn is_any_delayed(&self) -> bool {
+        self.participant.members().is_any_delayed() || self.tree.ballots().is_any_delayed()
     }
 
     /// The decision has reached the log only in a later term.
@@ -69,9 +86,7 @@ impl Branch {
 
     fn commit_at_root(&mut self, cx: &mut TxnContext) {
         self.role.coordinator().report_commit(cx, self.chain.next().map(|it| it.txn));
-        let is_any_delayed =
-            self.participant.members().is_any_delayed() || self.tree.ballots().is_any_delayed();
-        self.commit(cx, self.tree.ballots().digests(), is_any_delayed);
+        self.commit(cx, self.tree.ballots().digests(), self.is_any_delayed());
     }
 
     /// The superior says that the transaction has committed, with these ballots.

@@ -111,6 +111,11 @@ impl Ballots {
         self.0.iter().any(|it| it.needs_outcome() && it.vote() == Vote::ReadOnly)
     }
 
+    /// The hosts where the transaction has had to wait for a lock.
+    pub fn contended_hosts(&self) -> impl Iterator<Item = HostId> {
+        self.0.iter().filter(|it| it.has_waited()).map(|it| it.host)
+    }
+
     pub fn is_any_delayed(&self) -> bool {
         self.0.iter().any(Ballot::delayed)
     }

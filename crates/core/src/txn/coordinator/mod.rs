@@ -117,6 +117,10 @@ impl Coordinator {
         matches!(self.state, State::Aborting(_))
     }
 
+    pub fn awaits_logged_decision(&self) -> bool {
+        matches!(self.state, State::Deciding(Decision::Logged(_)))
+    }
+
     pub fn has_logged_decision(&self) -> bool {
         matches!(self.state, State::Decided { is_logged: true })
     }

@@ -46,6 +46,8 @@ pub(crate) struct Participant {
     is_relied_on: bool,
     /// How long a server took over its last call, for the next return.
     served_us: Option<u32>,
+    /// One of its calls has had to wait for a lock.
+    has_waited: bool,
 }
 
 #[derive(Debug)]
@@ -78,6 +80,7 @@ impl Participant {
             records: Records::default(),
             is_relied_on: false,
             served_us: None,
+            has_waited: false,
         }
     }
 
@@ -160,6 +163,7 @@ impl Participant {
     /// A server has answered a call after so long.
     pub fn note_reply(&mut self, server: ServerId, reply: &Reply, took: Duration) {
         self.served_us = took.as_micros().try_into().ok();
+        self.has_waited |= reply.has_waited();
         if reply.wants_last_call() {
             self.members.note_last_call(server);
         }

@@ -51,6 +51,7 @@ impl Participant {
             vote: vote.map(|_| self.members.strongest().into()),
             needs_outcome: self.members.need_outcome().then_some(true),
             delayed: self.members.is_any_delayed().then_some(true),
+            has_waited: self.has_waited.then_some(true),
             last_calls: self.members.last_calls(cx.servers),
             ..Ballot::default()
         };

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Time,
-    replica::{LINGER, Seat, Turn, WARD},
+    replica::{Haste, LINGER, Seat, Turn, WARD},
 };
 
 /// After this many retries in vain, 200 ms, a follower gets nothing but retries.
@@ -367,6 +367,27 @@ impl Group {
         let has_sent = self.thrift().is_some_and(|thrift| thrift.send_batch(to, asked));
         self.drain_thrift(turn);
         has_sent
+    }
+
+    /// Whatever `propose` sends, it sends with this haste.
+    pub fn with_haste<T>(
+        &mut self,
+        haste: Haste,
+        turn: &mut Turn,
+        propose: impl FnOnce(&mut Self, &mut Turn) -> T,
+    ) -> T {
+        if haste > Haste::None {
+            turn.out.count("urgent_batches");
+            self.hurry_links(turn);
+        }
+        self.thrift().into_iter().for_each(|thrift| thrift.is_urgent = haste == Haste::ToAll);
+        let result = propose(self, turn);
+        self.thrift().into_iter().for_each(|thrift| thrift.is_urgent = false);
+        result
+    }
+
+    fn hurry_links(&self, turn: &mut Turn) {
+        self.others().for_each(|seat| turn.out.hurry(self.roster().members[seat]));
     }
 
     /// Somebody has waited long for the guardians that do not rest.

@@ -12,6 +12,7 @@
 //! | two instances of a host may run | [`incarnation`] |
 //! | a machine may be rolled back with its memory | [`fork`], [`witness`] |
 //! | an idle group is silent, and a busy one asks only a quorum | [`election`], [`leader`], [`answers`], [`thrift`] |
+//! | another host may count the acknowledgements too | [`watchers`] |
 //! | a replica catches up without a leader | [`pull`], [`backfill`], [`holder`], [`mending`] |
 //! | each change of members begins an epoch | [`mover`], [`learner`], [`succession`] |
 //! | an operator can go on without a majority | [`survivor`], [`sounding`] |
@@ -39,6 +40,7 @@ mod sounding;
 mod succession;
 mod survivor;
 mod thrift;
+mod watchers;
 mod witness;
 
 use std::time::Duration;

@@ -1,7 +1,10 @@
 //! Sending: each message leaves once the disk holds what it promises.
 
+use std::collections::VecDeque;
+
 use amalgam_wire::{
     HostId,
+    peer::Stored,
     replica::{Appended, Ballot, Body, GroupMessage, Ready},
 };
 
@@ -12,7 +15,7 @@ use super::{
 use crate::{
     Fatal, Outbox, Output,
     log::Location,
-    replica::{Seat, Turn},
+    replica::{Event, Seat, Turn},
 };
 
 /// Beyond this a message is dropped, as the network might have.
@@ -36,6 +39,9 @@ pub struct Post {
 #[allow(clippy::large_enum_variant, reason = "nearly all are of the large kind")]
 pub enum Word {
     ToReplica(HostId, GroupMessage),
+    ToWatcher(HostId, Stored),
+    /// The answers to this host wait for no paced link.
+    Hurry(HostId),
     Stop(Fatal),
 }
 
@@ -46,7 +52,7 @@ impl Post {
 
     pub fn hold(&mut self, frame: Option<Location>, word: Word, turn: &mut Turn) {
         if turn.disk.is_durable(frame) {
-            word.give(turn.out);
+            word.give(turn.out, turn.events);
         } else if self.held.len() < HELD_MAX {
             turn.disk.hurry(frame);
             self.held.push((frame, word));
@@ -54,16 +60,19 @@ impl Post {
     }
 
     pub fn release(&mut self, turn: &mut Turn) {
-        for (_, word) in self.held.extract_if(.., |&mut (frame, _)| turn.disk.is_durable(frame)) {
-            word.give(turn.out);
+        let disk = &*turn.disk;
+        for (_, word) in self.held.extract_if(.., |&mut (frame, _)| disk.is_durable(frame)) {
+            word.give(turn.out, turn.events);
         }
     }
 }
 
 impl Word {
-    fn give(self, out: &mut Outbox) {
+    fn give(self, out: &mut Outbox, events: &mut VecDeque<Event>) {
         match self {
             Self::ToReplica(to, message) => out.send(to, message),
+            Self::ToWatcher(to, word) => events.push_back(Event::Stored(to, word)),
+            Self::Hurry(to) => out.hurry(to),
             Self::Stop(fatal) => out.push(Output::Stop(fatal)),
         }
     }
@@ -95,6 +104,8 @@ impl Group {
             lost_term: self.witness.lost_term.filter(|_| matches!(body, Body::Appended(_))),
             pass_to: None,
             passed_on: None,
+            sent_us: None,
+            echo_us: None,
             body: Some(body),
         };
         if let Way::Through(via) | Way::DirectAndThrough(via) = way {

@@ -12,6 +12,8 @@
 //! If the majority is late all the same, the leader *hedges*: it sends the batches at once, and nobody
 //! rests until the force is over. Then whoever still owes an answer rests first.
 //!
+//! An entry that a [contended transaction](crate::replica::haste) waits for goes to every guardian, and all rest on.
+//!
 //! To Raft a resting guardian is only a slow link, so nothing here bears on safety.
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
@@ -80,6 +82,8 @@ pub struct Thrift {
     hedged_after: Option<u64>,
     /// Until there have been so many, one fewer rests.
     wary_until: u64,
+    /// The appends that are submitted now are urgent, and go to those who rest too.
+    pub is_urgent: bool,
     outbox: VecDeque<(Seat, Body)>,
 }
 
@@ -128,6 +132,7 @@ impl Thrift {
             answers: 0,
             hedged_after: None,
             wary_until: 0,
+            is_urgent: false,
             outbox: VecDeque::new(),
         }
     }
@@ -140,6 +145,10 @@ impl Thrift {
 
     /// Takes a message for a follower. It comes out of [`Self::poll_message`] now, or with a batch.
     pub fn submit(&mut self, to: Seat, body: Body, asked: Progress, bytes_max: usize) {
+        if self.is_urgent {
+            self.send_batch(to, asked);
+            return self.outbox.push_back((to, body));
+        }
         let Replica { duty, batch, .. } = &mut self.replicas[to];
         match (*duty, body) {
             (Duty::Rest, Body::Poll(poll)) => batch.poll = Some(poll),

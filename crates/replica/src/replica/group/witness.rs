@@ -65,12 +65,14 @@ impl Group {
             if self.node.point(entry.position.index) != Some(entry) {
                 break;
             }
-            for listener in BatchListeners::decode(batch).unwrap_or_default().listeners {
+            let batch = BatchListeners::decode(batch).unwrap_or_default();
+            for &listener in &batch.listeners {
                 self.check_witnessed();
                 self.witness.pending = Some(entry);
                 let witnessed = Witnessed { host: self.store.group, entry };
                 turn.events.push_back(crate::replica::Event::Witnessed(listener, witnessed));
             }
+            self.answer_promptly(entry, &batch, is_lazy, turn);
         }
         if is_lazy && self.node.last() == last && self.store.promises.term == term {
             self.write_lazily(turn);

@@ -1,0 +1,118 @@
+//! Paced links, and the work that passes them. The owner is on host 0, and the store on host 8, which the next hosts guard.
+
+use std::time::Duration;
+
+use amalgam_core::Input;
+use amalgam_wire::{
+    Outcome,
+    peer::Message,
+    replica::{Body, GroupMessage},
+};
+
+use crate::stage::{Process, Stage, replicas};
+
+fn warm() -> (Stage, Process, Process) {
+    let mut stage = Stage::new(16);
+    let (owner, store) = (stage.owner(0), stage.server(8, "store"));
+    stage.warm_up(owner, &[store]);
+    (stage, owner, store)
+}
+
+/// Host 8's latest round trips to its guardians have all taken this long.
+fn time_links(stage: &mut Stage, round_trip_ms: u32) {
+    for _ in 0..48 {
+        stage.pass_ms(1);
+        let echo_us = Some((stage.now.0 as u32).wrapping_sub(round_trip_ms * 1000));
+        for guardian in 9..8 + replicas() {
+            let message = GroupMessage { group: 8, echo_us, ..GroupMessage::default() };
+            stage.input(8, Input::Message(guardian, message.into()));
+        }
+    }
+}
+
+/// Host 8's packets have queued, and the pacing has put an end to that.
+fn paced() -> (Stage, Process, Process) {
+    let (mut stage, owner, store) = warm();
+    [0, 10, 0].into_iter().for_each(|it| time_links(&mut stage, it));
+    (stage, owner, store)
+}
+
+/// A first call uses up the links' packets of this interval.
+fn use_links(stage: &mut Stage, store: Process) {
+    let other = stage.owner(0);
+    stage.write_once(other, store);
+    assert_eq!(stage.returned(other), Ok(()));
+}
+
+#[test]
+fn a_paced_host_sends_a_return_only_once_its_guardians_have_proved_it() {
+    let (mut stage, owner, store) = paced();
+    stage.lose(|from, to, _| from == 8 && to > 9);
+    stage.write_once(owner, store);
+    stage.pass_ms(100);
+    assert_eq!(stage.next(owner), None, "one guardian is no proof");
+    stage.hang_disks(8..14);
+    stage.deliver_lost();
+    assert_eq!(stage.returned(owner), Ok(()));
+    assert_eq!(stage.counter(8, "returns_proved_first"), 1);
+}
+
+#[test]
+fn a_paced_host_sends_its_entries_together_and_needs_no_word_to_the_caller() {
+    let (mut stage, owner, store) = paced();
+    stage.lose(|from, to, it| from > 8 && to == 0 && matches!(it, Message::Witnessed(_)));
+    use_links(&mut stage, store);
+    let (others, began) = ([(); 4].map(|()| stage.owner(0)), stage.now);
+    others.into_iter().for_each(|it| _ = stage.write_once(it, store));
+    let txn = stage.write_once(owner, store);
+    while stage.counter(8, "returns_proved_first") == 1 {
+        stage.pass_ms(1);
+    }
+    assert_eq!(stage.counter(8, "returns_proved_first"), 6);
+    assert!(stage.now.since(began) <= Duration::from_millis(4) && stage.lost.is_empty());
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+}
+
+#[test]
+fn a_transaction_that_has_waited_for_a_lock_passes_the_pacing_unless_the_queue_still_stands() {
+    for (round_trip_ms, passes) in [(0, true), (50, false)] {
+        let (mut stage, owner, store) = paced();
+        time_links(&mut stage, round_trip_ms);
+        use_links(&mut stage, store);
+        stage.contended.push(store);
+        stage.write_once(owner, store);
+        assert_eq!(stage.next(owner).is_some(), passes);
+    }
+}
+
+#[test]
+fn the_pacing_ends_by_itself() {
+    let (mut stage, owner, store) = paced();
+    stage.pass_ms(5000);
+    use_links(&mut stage, store);
+    stage.write_once(owner, store);
+    assert_eq!(stage.returned(owner), Ok(()));
+    assert_eq!(stage.counter(8, "returns_proved_first"), 0);
+}
+
+#[test]
+fn the_guardians_that_rest_also_get_the_entry_of_a_contended_transaction() {
+    for is_contended in [false, true] {
+        let (mut stage, owner, store) = warm();
+        let local = stage.owner(8);
+        (0..20).for_each(|_| _ = stage.transact(local, &[store]));
+        stage.contended.extend(is_contended.then_some(store));
+        stage.lose(|from, _, it| {
+            from == 8
+                && matches!(it, Message::Replica(it) if matches!(it.body, Some(Body::Append(_))))
+        });
+        stage.write_once(owner, store);
+        let reached = std::collections::BTreeSet::from_iter(stage.lost.iter().map(|it| it.1));
+        assert_eq!(
+            reached.len() as u32,
+            if is_contended { replicas() - 1 } else { replicas() / 2 }
+        );
+    }
+}
