@@ -169,7 +169,8 @@ impl Run {
             }
             (_, Notice::Finished(finished)) => return self.finish(finished, out),
             (_, Notice::Returned(returned)) => {
-                let answer = returned.result.answer.expect("the manager passes no empty answer on");
+                let answer = (returned.result.answer)
+                    .unwrap_or_else(|| Answer::Rejected("a server's answer was empty".into()));
                 self.handle_answer(tag, answer, out, steps);
             }
             // Its call names a host or a service that does not exist.

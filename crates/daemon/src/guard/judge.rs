@@ -51,7 +51,9 @@ impl Guard {
                     format!("a server may keep {limit} bytes in the log (limits.log_mib)")
                 })
             }
-            Request::Begin(Begin { plan: Some(plan), .. }) => self.check_plan(client, plan),
+            Request::Begin(Begin { plan: Some(plan), .. }) => (self.check_plan(client, plan))
+                .and_then(|()| self.check(client, Resource::Requests))
+                .and_then(|()| self.check(client, Resource::CallBytes)),
             Request::Call(call) => {
                 (self.check_store_request(client, (call.host, &call.service), &mut call.payload))
                     .and_then(|()| self.check(client, Resource::Requests))
@@ -69,8 +71,8 @@ impl Guard {
             (Ok(()), Request::Checkpoint(it), _) if !client.account.awaits_heir(it.tag) => Ok(()),
             (Ok(()), Request::Begin(Begin { plan: Some(_), .. }), Some(tag)) => (self
                 .check_transactions(client, &is_active))
-            .and_then(|()| self.check(client, Resource::Requests))
-            .and_then(|()| self.check(client, Resource::CallBytes))
+            .and_then(|()| self.check_half(client, Resource::Requests))
+            .and_then(|()| self.check_half(client, Resource::CallBytes))
             .map_err(|why| overload(tag, why)),
             (Ok(()), Request::Begin(_) | Request::Checkpoint(_), Some(tag)) => {
                 self.check_transactions(client, &is_active).map_err(|why| overload(tag, why))
@@ -187,6 +189,14 @@ impl Guard {
         let is_new = account.charge(user, tag, debt)
             && second_tag.is_none_or(|tag| account.charge(user, tag, debt));
         is_new.then_some(Some(tag)).ok_or_else(|| Ruling::Expel(format!("tag {tag} is in use")))
+    }
+
+    /// A plan holds its share while it waits to begin. So a backlog of them must leave room for the calls of other
+    /// transactions, and for questions about outcomes.
+    fn check_half(&self, client: &Client, resource: Resource) -> Result<(), String> {
+        let (at, user) = (resource as usize, &self.users[&client.identity.uid]);
+        self.check_amounts(client, resource, 2 * client.account.used[at], 2 * user.used[at])
+            .map_err(|why| format!("plans begin only within half of this limit: {why}"))
     }
 
     fn check_transactions(

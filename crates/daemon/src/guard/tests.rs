@@ -85,6 +85,27 @@ fn each_user_may_do_what_the_policy_says_and_no_more() {
 }
 
 #[test]
+fn plans_leave_half_of_a_limit_to_other_requests_and_give_their_share_back() {
+    let mut guard = guard("connection = { requests = 20 }");
+    let client = &mut client(&mut guard, 1000);
+    let plan = |tag, calls| {
+        let plan = Some(Plan { calls: vec![PlannedCall::default(); calls], key: None }.into());
+        Begin { tag, plan, ..Begin::default() }
+    };
+    let txn = TxnId { birth: 0, term: 1, sequence: 1 };
+    assert!(ask(&mut guard, client, plan(1, 10)).is_some());
+    assert!(ask(&mut guard, client, plan(2, 1)).is_none());
+    guard.note(client, &Begun { tag: 1, txn, ..Begun::default() }.into());
+    assert!(ask(&mut guard, client, plan(2, 1)).is_none());
+    ask(&mut guard, client, Commit { tag: 1, txn }).unwrap();
+    assert!(ask(&mut guard, client, plan(2, 1)).is_none());
+    let outcome = Outcome::Committed.into();
+    guard.note(client, &Finished { tag: 1, outcome, abort: None }.into());
+    assert!(ask(&mut guard, client, plan(2, 10)).is_some());
+    assert!((10..20).all(|tag| ask(&mut guard, client, AskOutcome { tag, txn }).is_some()));
+}
+
+#[test]
 fn only_a_server_whose_user_is_named_for_that_may_have_anothers_log_marked() {
     let policy = r#"
         admins = ["1003"]
