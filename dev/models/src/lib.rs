@@ -1,5 +1,5 @@
 //! Small models of the protocols whose safety is hardest to see. `one_force` and `counting` play random
-//! seeds, as does `early_locks` at its largest size. The others are explored in full.
+//! seeds, and the others are explored in full.
 //!
 //! A model states the protocol's rules, and can leave out any one of them. The tests show that the
 //! promises hold with all the rules, and that each omission has a counter-example: so every rule

@@ -26,11 +26,15 @@ pub struct Outages<'a> {
     history: &'a History,
     /// By host, worked out when first needed.
     no_majority: Vec<OnceLock<Vec<Span>>>,
+    /// By the first host of a service, and then its index. Every operation of a jam asks for these.
+    moves_from_us: Vec<OnceLock<Option<u64>>>,
 }
 
 impl<'a> Outages<'a> {
     pub fn new(history: &'a History) -> Self {
-        Self { history, no_majority: vec![OnceLock::new(); history.header.hosts.into()] }
+        let hosts = usize::from(history.header.hosts);
+        let moves_from_us = vec![OnceLock::new(); hosts * history.header.services.len()];
+        Self { history, no_majority: vec![OnceLock::new(); hosts], moves_from_us }
     }
 
     /// When a service may have lost its cells with good reason.
@@ -120,6 +124,16 @@ impl<'a> Outages<'a> {
     fn places(&self, op: &Op) -> impl Iterator<Item = (u16, u64)> + use<> {
         let hosts = self.candidates(op);
         let first = hosts.start;
+        let at = usize::from(first) * self.history.header.services.len() + usize::from(op.service);
+        let known = self.moves_from_us.get(at).filter(|_| hosts.len() > 1);
+        let moves_from_us = known.and_then(|it| *it.get_or_init(|| self.find_move_us(op)));
+        hosts.filter_map(move |host| Some((host, if host == first { 0 } else { moves_from_us? })))
+    }
+
+    /// From when the operation's service may have left its first host.
+    fn find_move_us(&self, op: &Op) -> Option<u64> {
+        let hosts = self.candidates(op);
+        let first = hosts.start;
         let may_move_it = |fault: &&Fault| match fault.kind {
             FaultKind::Move { service } => {
                 service == op.service && fault.hosts.iter().any(|it| hosts.contains(it))
@@ -129,12 +143,8 @@ impl<'a> Outages<'a> {
                     || sidelined(fault, &self.group(first)).contains(&first)
             }
         };
-        let moves_from_us = (hosts.len() > 1).then(|| {
-            let faults = self.history.faults.iter().filter(may_move_it).map(|it| self.applied(it));
-            faults.chain(self.no_majority(first)).map(|span| *span.start()).min()
-        });
-        let moves_from_us = moves_from_us.flatten();
-        hosts.filter_map(move |host| Some((host, if host == first { 0 } else { moves_from_us? })))
+        let faults = self.history.faults.iter().filter(may_move_it).map(|it| self.applied(it));
+        faults.chain(self.no_majority(first)).map(|span| *span.start()).min()
     }
 
     /// From when the attempt's calls may use a host, a server or a link that the fault hits, if they ever do.

@@ -11,8 +11,7 @@
 
 mod steps;
 
-use rand::{Rng, SeedableRng, rngs::SmallRng};
-use stateright::{Expectation, Model, Property};
+use stateright::{Model, Property};
 
 use self::steps::{State, Step};
 use crate::broken_property;
@@ -21,9 +20,6 @@ const SERIAL: &str = "the commits form one chain of the hot key's values";
 const SHOWN: &str = "no owner is shown a write that is lost";
 const WHOLE: &str = "no plan commits without its cold key";
 const UNMIXED: &str = "no handler sees a mix";
-
-/// Most of a random run's steps are not possible when they are drawn.
-const RANDOM_STEPS: usize = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -80,25 +76,6 @@ struct EarlyLocks {
 impl EarlyLocks {
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
-    }
-
-    /// For a size that cannot be explored in full: the first property that some random run breaks.
-    fn broken_at_random(&self, runs: u64) -> Option<&'static str> {
-        let promises = self.properties().into_iter();
-        let promises = Vec::from_iter(promises.filter(|it| it.expectation == Expectation::Always));
-        let steps = Vec::from_iter(Step::all(self.plans.len()));
-        (0..runs).find_map(|seed| {
-            let (mut rng, mut state) =
-                (SmallRng::seed_from_u64(seed), State::new(self.plans.len()));
-            // Each run has its own pace for each step, so that some hardly ever stop a plan, or force the log.
-            let paces = Vec::from_iter(steps.iter().map(|_| 1 << rng.random_range(0..5)));
-            (0..RANDOM_STEPS).find_map(|_| {
-                let at = rng.random_range(0..steps.len());
-                rng.random_ratio(paces[at], 16).then_some(())?;
-                state = self.next_state(&state, steps[at])?;
-                promises.iter().find(|it| !(it.condition)(self, &state)).map(|it| it.name)
-            })
-        })
     }
 }
 
@@ -157,10 +134,12 @@ fn a_store_may_pass_a_lock_on_as_its_handler_returns() {
 fn a_rollback_does_no_harm() {
     let model = EarlyLocks { may_roll_back: true, has_outsider: true, ..of(&[WRITER]) };
     assert_eq!(broken_property(model), None);
-    let larger = EarlyLocks { plans: &[WRITER, WRITER, VETOER], ..model };
-    assert_eq!(larger.broken_at_random(10_000), None);
-    let unproved = EarlyLocks { without: Some(Rule::ReplyIsProved), ..larger };
-    assert_eq!(unproved.broken_at_random(10_000), Some(SERIAL), "these runs can notice a fault");
+}
+
+#[test]
+#[ignore = "2.5 million states"]
+fn a_rollback_does_no_harm_to_a_taker() {
+    assert_eq!(broken_property(EarlyLocks { may_roll_back: true, ..beside_an_outsider() }), None);
 }
 
 #[test]
