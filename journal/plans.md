@@ -7,7 +7,7 @@ Yet most such calls do not depend on each other. Two later changes need the daem
 A *plan* is a transaction whose owner hands over all its calls as it begins, and wants the replies only with the outcome. [The manual](../docs/hot-keys.md) says how it is used.
 
 ## What it gains by itself
-`amalgam sim-load --hosts 12 --rate 1800 --seconds 3 --seed 77`, without and with `--plans`. One run each, of the same transactions.
+`amalgam sim-load --hosts 12 --rate 1800 --seconds 3 --seed 77`, without and with `--plans`. One run each, of the same transactions, before links were paced and locks had lines.
 
 | | p50, ms | p99, ms | packets | tries turned away |
 | --- | --- | --- | --- | --- |
@@ -15,7 +15,15 @@ A *plan* is a transaction whose owner hands over all its calls as it begins, and
 | `--round-trip-ms 4` | 23; 12 | 209; 58 | 47; 36 | 705; 197 |
 | `--hottest-rate 150` | 11; 5.6 | 3,515; 1,162 | 53; 41 | 1,651; 1,027 |
 
-MEASURED
+Through each interface, one owner made the same updates of cold keys on five other hosts, by `transact` and as a plan in turn. These are medians in ms of one run, in a build with assertions on four busy cores. So compare within a cell only.
+
+| `transact`, one call after another; as a plan | 3 calls | 64 | 256 |
+| --- | --- | --- | --- |
+| Python, asyncio | 10; 6.6 | 164; 12 | 577; 31 |
+| the same, but `transact` gathers its calls | 8.3; 6.6 | 25; 12 | 67; 31 |
+| Python, blocking | 19; 12 | 318; 19 | 987; 27 |
+| Java | 12; 8.7 | 212; 14 | 1,264; 24 |
+| the gateway | 14; 10 | 174; 15 | |
 
 **A plan does not cure one very hot key.** Its lock is still held for a stage and the commit. An earlier sketch on the real daemon carried 5,000 updates a second of one key only with all of these: plans, deciding at the key's host, and early locks.
 
