@@ -616,9 +616,9 @@ def doomed_readers(seed, groups):
 
 
 @scenario
-def news_is_held_up(seed, groups):
+def news_is_held_up(seed, groups, seconds=23):
     """A host loses locks in every way, while whoever should tell their owners is silent in every way."""
-    trace = Trace(seed, 8, 23, needs={"lost locks": 100})
+    trace = Trace(seed, 8, seconds, needs={"lost locks": 100})
     draw = trace.random
     losses = ["kill_service", "kill_manager", "wipe", "kill_service", "power_loss", "rollback", None]
     for round, at in enumerate(range(SECOND, trace.length - SECOND, SECOND)):
@@ -723,9 +723,9 @@ add_storm(12, 23, 1200, 12, replicas=6)
 add_storm(40, 17, 1600, 20)
 
 
-def play_without_proofs(name):
+def play_without_proofs(name, **options):
     def make(seed, groups):
-        trace = SCENARIOS[name](seed, groups)
+        trace = SCENARIOS[name](seed, groups, **options)
         trace.header["never_rolled_back"] = True
         return trace
 
@@ -734,7 +734,9 @@ def play_without_proofs(name):
 
 for each in (
     "healthy_contention cycles cycles_across_a_partition birth_hosts_lost no_majority fleet_power_loss bad_disks participants_forget"
-    " birth_host_and_participant_lost readers_outlive_their_locks restarts_in_doubt forgotten_locks doomed_readers news_is_held_up"
+    " birth_host_and_participant_lost readers_outlive_their_locks restarts_in_doubt forgotten_locks doomed_readers"
     " volatile_only hail guardians_move_in_a_storm storm_12_with_6_replicas"
 ).split():
     play_without_proofs(each)
+# A host that has crashed now waits for the silent one's group, so fewer rounds lose a lock.
+play_without_proofs("news_is_held_up", seconds=120)
