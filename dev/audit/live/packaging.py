@@ -27,8 +27,7 @@ def build_package(cluster):
     target = cluster.root / "backup-target"
     (target / "release").mkdir(parents=True)
     run("strip", "-o", target / "release/amalgam", cluster.binary)
-    (target / "cargo").symlink_to("/bin/true")
-    run(PROJECT / "deploy/build-deb", env=os.environ | {"CARGO_TARGET_DIR": str(target), "PATH": f"{target}:{os.environ['PATH']}"})
+    run(PROJECT / "deploy/build-deb", "--no-build", env=os.environ | {"CARGO_TARGET_DIR": str(target)})
     package = shutil.move(next(target.glob("deb/amalgam_*.deb")), cluster.root / "memory")
     shutil.rmtree(target)
     return package
