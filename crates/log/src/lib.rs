@@ -423,6 +423,17 @@ impl SharedLog {
         self.segments.want(Spares { needed, welcome });
     }
 
+    /// Makes files, if the disk has room, until [`Self::capacity_bytes`] would be this much without any more. They stay
+    /// until the next call. True if it has them.
+    pub fn grow_to(&mut self, bytes: u64) -> bool {
+        let segment_bytes = u64::from(self.segments.segment_bytes());
+        let floor = Position { segment: self.marks.floor, offset: 0 };
+        let bytes = bytes.saturating_add(self.mirror_bytes());
+        let in_use = self.head() - floor.segment + 1;
+        self.segments.booked_spares = bytes.div_ceil(segment_bytes).saturating_sub(in_use);
+        self.segments.held_after(floor, floor.segment) >= bytes
+    }
+
     /// The last file does not count, since the segment before it needs a mirror.
     fn room_after(&self, place: Position) -> u64 {
         self.segments.room_after(place).saturating_sub(self.mirror_bytes())

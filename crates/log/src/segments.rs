@@ -53,6 +53,8 @@ pub struct Segments {
     /// The last spare, while the chore has borrowed it.
     marked: Option<u64>,
     wanted: Spares,
+    /// So many are welcome too.
+    pub booked_spares: u64,
     surplus_since: Option<Time>,
     short_of_space: bool,
     /// On the disk, after the last chore.
@@ -136,8 +138,12 @@ impl Segments {
         self.first + self.file_count() <= head + self.wanted.needed.max(SPARES_MIN)
     }
 
+    fn spares_welcome(&self) -> u64 {
+        self.wanted.welcome.max(self.booked_spares)
+    }
+
     fn spares_kept(&self) -> u64 {
-        self.wanted.needed.max(self.wanted.welcome).max(self.quota.unwrap_or(0)).max(SPARES_KEPT)
+        self.wanted.needed.max(self.spares_welcome()).max(self.quota.unwrap_or(0)).max(SPARES_KEPT)
     }
 
     /// How many bytes there are beyond this place, in its files and in those that it could create.
@@ -186,7 +192,7 @@ impl Segments {
         } else if self.first < floor {
             Some(Time::default())
         } else if self.lacks_spares(head)
-            || self.end() <= head + self.wanted.welcome && self.files_to_be_had() > 0
+            || self.end() <= head + self.spares_welcome() && self.files_to_be_had() > 0
         {
             Some(self.create_at)
         } else if self.quota.is_some() {

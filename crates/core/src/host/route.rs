@@ -378,7 +378,7 @@ impl Host {
         self.admission.handle_disconnected(session);
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);
-        streams.handle_disconnected(session);
+        streams.handle_disconnected(cx, session);
         self.bulk.handle_disconnected(session);
         self.succession.handle_disconnected(session);
         let server = cx.servers.release(session);

@@ -30,10 +30,6 @@ const SLACK_SEGMENTS: u64 = 3;
 /// The least that a sweep must hope to win back.
 const SWEEP_SEGMENTS_MIN: u64 = 1;
 
-/// About what a full disk needs besides its records: the reserve, the segment that is being written, and
-/// garbage that is not worth a sweep.
-pub const WORKING_SEGMENTS: u64 = 5;
-
 /// How much of an index one turn may search.
 const SEARCH_RECORDS_MAX: usize = 8192;
 

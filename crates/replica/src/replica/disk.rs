@@ -12,7 +12,7 @@ use bytes::Bytes;
 use prost::Message;
 use rustc_hash::FxHashMap;
 
-use super::{Seat, ends::EndKeeper};
+use super::{Seat, ends::EndKeeper, space::Bookings};
 use crate::{
     Fatal, Outbox, Time,
     log::{Location, LogEvent, SharedLog},
@@ -95,6 +95,7 @@ pub struct Disk {
     pub first_hole: Option<u64>,
     /// How many more bytes of records it could hold at the end of the last turn, if that is known.
     pub room: Option<u64>,
+    pub bookings: Bookings,
     /// How large the log could become, and since when the disk has said that it is less.
     pub capacity_bytes: Option<u64>,
     smaller_since: Option<Time>,
@@ -126,6 +127,7 @@ impl Disk {
             log,
             first_hole: None,
             room: None,
+            bookings: Bookings::default(),
             synced,
             readings: FxHashMap::default(),
             last_token: 0,

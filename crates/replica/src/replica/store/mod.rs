@@ -216,13 +216,16 @@ impl Store {
 
     /// The part of both which is not the servers' records.
     pub fn saved_bytes(&self) -> u64 {
-        let ledger_bytes = self.snapshot_bytes + self.ledger.held().bytes();
         let fixed_bytes =
             if planted!("promises-are-garbage") { 0 } else { self.promises_bytes + OVERHEAD_BYTES };
-        (ledger_bytes + fixed_bytes + self.unindexed_bytes()) as u64
+        (self.ledger_bytes() + fixed_bytes + self.unindexed_bytes()) as u64
     }
 
-    /// The part of that which is entries that are not applied, and records from such entries.
+    pub fn ledger_bytes(&self) -> usize {
+        self.snapshot_bytes + self.ledger.held().bytes()
+    }
+
+    /// The size of the entries that are not applied, and of records from such entries.
     pub fn unindexed_bytes(&self) -> usize {
         let unapplied_bytes = self.unapplied_bytes + self.unapplied.len() * FRAMING_BYTES;
         unapplied_bytes + self.spare_bytes() + self.loose_bytes()
