@@ -237,6 +237,32 @@ fn a_start_gives_up_no_spare_that_holds_the_reserve() {
 }
 
 #[test]
+fn a_start_neither_reads_nor_labels_all_of_many_spares() {
+    let config = Config { segment_bytes: 16 * SEGMENT_BYTES, ..config() };
+    let mut rig = Rig::with(0, config);
+    rig.log.grow_to(100 * u64::from(config.segment_bytes));
+    rig.force(100);
+    let (bytes, operations) = (rig.disk.bytes_read(), rig.disk.operations());
+    rig.restart().unwrap();
+    assert!(rig.disk.bytes_read() - bytes < 20 * u64::from(config.segment_bytes));
+    assert!(rig.disk.operations() - operations < 250);
+    assert_eq!(rig.files().len(), 100);
+}
+
+#[test]
+fn a_header_far_beyond_the_end_still_shows_damage() {
+    let config = Config { segment_bytes: 2 * SEGMENT_BYTES, ..config() };
+    let mut rig = Rig::with(0, config);
+    rig.log.grow_to(20 * u64::from(config.segment_bytes));
+    rig.settle();
+    // No label is written from here on, so only headers tell how far the log was durable.
+    while rig.force(3000).segment < 10 {}
+    let zeros = vec![0; (config.segment_bytes - LABEL_BYTES) as usize];
+    (1..10).for_each(|file| rig.disk.write(file, LABEL_BYTES.into(), &zeros).unwrap());
+    assert!(is_damaged(&rig.disk));
+}
+
+#[test]
 fn a_full_disk_shows_early_loses_nothing_and_passes() {
     let mut rig = Rig::new(0);
     rig.disk.set_capacity(Some(4 * u64::from(SEGMENT_BYTES) + 100));
