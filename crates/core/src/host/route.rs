@@ -219,9 +219,9 @@ impl Host {
             Request::Previewed(_) => streams.handle_previewed(session),
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Write(write) => {
-                let bulk_bytes = write.txn.is_none().then_some(write.data.len());
+                let bytes = write.data.len();
                 streams.write(cx, txns, session, write)?;
-                bulk_bytes.into_iter().for_each(|it| self.bulk.note_written(cx, session, it));
+                self.bulk.note_written(cx, session, bytes);
             }
             Request::Force(force) => streams.force(cx, session, force.tag)?,
             Request::Scan(scan) => streams.scan(cx, session, scan)?,
