@@ -595,3 +595,20 @@ fn a_server_books_no_more_than_it_has_written_whatever_it_says_is_live() {
     assert!(is_asked(&mut stage, server));
     assert!((0..4).all(|host| stage.backup(host).used_bytes() < 30 << 16));
 }
+
+// Known issue: journal/bugs/checkpoint-of-unknown-size-is-not-booked.md
+#[test]
+#[should_panic(expected = "it is asked after its restart")]
+fn a_server_that_restarts_is_not_asked_for_a_checkpoint_that_does_not_fit() {
+    let mut stage = with_disks_of(1000);
+    let server = server_with_data(&mut stage, 0);
+    (0..4).for_each(|host| stage.resize_disk(host, 18 * (64 << 10)));
+    (0..3).for_each(|_| assert_all_hosts_work(&mut stage));
+    make_due(&mut stage, server);
+    stage.pass_ms(3000);
+    assert!(!is_asked(&mut stage, server));
+    stage.kill(server);
+    let server = stage.server(0, "s");
+    stage.pass_ms(3000);
+    assert!(!is_asked(&mut stage, server), "it is asked after its restart");
+}
