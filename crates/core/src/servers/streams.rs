@@ -293,10 +293,12 @@ impl Streams {
         let limit = self.quota;
         let cursor = self.cursor(session)?;
         // A full disk takes no tail either, so redo must leave room there for the next checkpoint too. If
-        // the last was so large that no redo would be let in, it must at least leave room for the others.
+        // the last was so large that no other can fit, it must at least leave room for the others.
         let booked = cx.servers.bookings.beside(session);
         let disk = cursor.share_of_disk(cx).map(|it| Quota(it.0.saturating_sub(booked)));
-        let keeps_room = |it: &Quota| it.0 < limit.0 && cursor.checkpoint_bytes < it.0 / 16 * 7;
+        let keeps_room = |it: &Quota| {
+            it.0 < limit.0 && it.can_keep_room(cursor.checkpoint_bytes, data.len() as u64)
+        };
         let quota =
             disk.filter(|it| keeps_room(it) && !planted!("redo-fills-the-disk")).unwrap_or(limit);
         let expected = cursor.next - cursor.shift;

@@ -174,6 +174,27 @@ fn a_server_that_is_too_large_for_a_checkpoint_does_not_fill_the_disks() {
     stage.transact(owner, &[other]);
 }
 
+/// It has just over the seven sixteenths of the room at which large records are refused.
+#[test]
+fn a_server_that_has_grown_as_far_as_it_may_can_still_write_a_checkpoint() {
+    let mut stage = on_small_disks();
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    write(&mut stage, server, 0..51, None);
+    (0..2).for_each(|_| stage.ask(server, local::MoveTail { lsn: 0 }));
+    while stage.next(server).is_some() {}
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    let call = hears!(stage, server, Invoke).call;
+    let (result, live_bytes) = (Answer::Reply(Default::default()).into(), Some(51 * 8000));
+    stage.ask(server, local::Reply { call, result, live_bytes, ..Default::default() });
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.send_call(owner, None, txn, server);
+    write(&mut stage, server, 51..110, Some(txn));
+    assert_eq!(write_while_forced(&mut stage, server, 110..161), 161, "redo has taken its room");
+    stage.ask(server, local::MoveTail { lsn: 110 });
+    assert_all_hosts_work(&mut stage);
+}
+
 /// Each record waits for the force of the last, as in a checkpoint. Returns the first that it cannot write.
 fn write_while_forced(stage: &mut Stage, server: Process, lsns: std::ops::Range<u64>) -> u64 {
     for lsn in lsns.clone() {
