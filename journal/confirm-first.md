@@ -74,9 +74,11 @@ Letters a second for each host, where some wait is always old (`sim-deadlock lin
 | hosts | before | now |
 | --- | --- | --- |
 | 400 | 42 | 38 |
-| 1,000 | 42 |  |
+| 1,000 | 42 | 38 |
 
 The host that sweeps still sends one letter to each host that it reaches. That work moves from host to host.
+
+On real processes there is one run so far, of a test build on four cores of a crowded machine: 8 hosts, 20,000 waits and 50 cycles a second. All 229 cycles that closed got one victim, the last after 693 ms, and the checker passed. That says nothing of the goal of 100 ms.
 
 ## What it costs
 - **Every search that finds a knot confirms it,** where the root used to drop duplicates. Overlapping cycles take 23 to 46% more messages. Hot keys in a steady flow take the same: 0.11 a transaction, against 0.12.
@@ -90,4 +92,5 @@ The host that sweeps still sends one letter to each host that it reaches. That w
 ## The rush and the herd
 `sim-load` and its tests now time a ring from when its last member waits. Nearly all rings of the [rush](bugs/cycles-in-a-rush.md) and the [herd](bugs/herd-jams-a-narrow-network.md) do close, and are late.
 In the rush one turn of a daemon takes 0.8 to 2 s. In the herd one message takes 2 s when the rings close, and 8 s ten seconds later, mostly behind inquiries, pings and watermarks. No detector can gather and confirm in 3 s there.
+On processors three times as fast, 62 of 80 rings are now in time, where 36 were.
 Its own part was a quarter of the messages for a second, as sweeps repeated their questions every 50 ms. They now back off after five tries.

@@ -48,6 +48,10 @@ None was kept. With short turns fewer searches even began, so the members' own c
 Nor did it help to begin nothing while a host's own proof is 25 ms late: 2 of 10 cycles were broken in 20 s, as before.
 Left to try: a daemon that serves its input by the age of the transaction, so that what began before a rush is not behind it.
 
+**The measure is mended, and [the detector needs fewer round trips](../confirm-first.md). Neither ends this.** Timed from when its last member waits, every ring that was looked at had closed.
+At 2 ms for each input, the old detector broke 36 of 80 in 3 s, and the new one 62, or 32 of 40 beside the new admission. At 6 ms and at 12 ms none is.
+There one turn of a daemon takes 0.8 to 2 s, most of it for watermarks, pings and inquiries, and a cycle needs about eight turns in a row. So the cure must shorten the turns: fewer such packets, or a daemon that bounds its turn and takes the detectors' letters first.
+
 ## Tests
 `cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors` and `cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast` are expected to fail. `cycles_are_broken_in_time_on_the_faster_processors_without_a_rush` is the control, at 6 ms.
 

@@ -24,5 +24,8 @@ In the simulator, the wide fleets' limit of 50 ms kept the six hosts' decisions 
 We then let nothing begin while a host's own proof or first force was 5 or 25 ms late. The two hosts that we traced had only one to three transactions under way, and round trips still rose to 0.7 and 1.7 s.
 None of 80 cycles was in time, as before. One transaction from each cold host already fills this network for seconds, and no host can know of the others' before it begins its own.
 
+[A quicker detector](../confirm-first.md) does not end it either. Timed from when its last member waits, every ring closes, and none is broken. One message then takes 2 s, and 8 s ten seconds later, since inquiries, pings and watermarks alone are more than the network carries.
+Those must back off before any detector can be in time. The sweeps' own repeats now do.
+
 ## Tests
 `cycles_are_broken_in_time_when_many_times_what_the_network_carries_comes_at_once` is expected to fail. `decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network` has passed, in all 40 seeds, since the commit was rebuilt.

@@ -1,13 +1,12 @@
 //! The confirmation of a deadlock, racing with waits that come and go and with other aborts.
 //!
-//! Transaction `i` may hold lock `i` and wait for the next lock in a ring. Every root and every
+//! Transaction `i` holds lock `i` until it lets go, and may wait for the next lock in a ring. Every root and every
 //! lock table is on a host of its own, so each is read at a different instant. The search sees
 //! only the detectors' copies of the waits, which may be of any age. A server vouches for a wait and for the
 //! hold that it waits for apart, since either may be paired with an outsider's claim in a question.
 
 use stateright::{Model, Property};
 
-const RING: usize = 3;
 const WAITS_MAX: u8 = 2;
 const NO_PHANTOM: &str = "a victim was in a real cycle";
 
@@ -25,7 +24,7 @@ enum Rule {
 }
 
 #[derive(Debug)]
-struct Confirmation {
+struct Confirmation<const RING: usize> {
     without: Option<Rule>,
 }
 
@@ -33,9 +32,8 @@ struct Confirmation {
 struct Member {
     /// At its root. Its locks and waits go some time later.
     aborted: bool,
-    holds: bool,
     /// A hold that has ended never returns under its id.
-    has_held: bool,
+    has_let_go: bool,
     waits_begun: u8,
     /// The id of its wait: in the lock table, in the detector's copy, and as the search saw it.
     wait: Option<u8>,
@@ -47,8 +45,8 @@ struct Member {
     root_confirmed: bool,
 }
 
-#[derive(Clone, Debug, Default, Hash, PartialEq)]
-struct Ring {
+#[derive(Clone, Debug, Hash, PartialEq)]
+struct Ring<const RING: usize> {
     members: [Member; RING],
     cycle_was_real: bool,
     victim_aborted: bool,
@@ -56,7 +54,6 @@ struct Ring {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Lock,
     Wait,
     StopWaiting,
     Abort,
@@ -69,7 +66,7 @@ enum Step {
     AbortAsVictim,
 }
 
-impl Confirmation {
+impl<const RING: usize> Confirmation<RING> {
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
@@ -82,18 +79,21 @@ impl Confirmation {
     }
 }
 
-impl Model for Confirmation {
-    type State = Ring;
+impl<const RING: usize> Model for Confirmation<RING> {
+    type State = Ring<RING>;
     type Action = (usize, Step);
 
-    fn init_states(&self) -> Vec<Ring> {
-        vec![Ring::default()]
+    fn init_states(&self) -> Vec<Self::State> {
+        vec![Ring {
+            members: [Member::default(); RING],
+            cycle_was_real: false,
+            victim_aborted: false,
+        }]
     }
 
-    fn actions(&self, _: &Ring, actions: &mut Vec<(usize, Step)>) {
+    fn actions(&self, ring: &Self::State, actions: &mut Vec<(usize, Step)>) {
         use Step::*;
         let steps = [
-            Lock,
             Wait,
             StopWaiting,
             Abort,
@@ -104,18 +104,24 @@ impl Model for Confirmation {
             ConfirmHold,
             ConfirmRoot,
         ];
-        actions.extend((0..RING).flat_map(|member| steps.map(|step| (member, step))));
+        let all = (0..RING).flat_map(|member| steps.map(|step| (member, step)));
+        // No victim is false once the cycle has been real. From then on one way to a victim is enough.
+        let leads_to_a_victim = |&(member, step): &(usize, Step)| {
+            let is_next = ring.members.iter().position(|it| !self.is_confirmed(it)) == Some(member);
+            matches!(step, Report | Search)
+                || (is_next && matches!(step, ConfirmWait | ConfirmHold | ConfirmRoot))
+        };
+        actions.extend(all.filter(|it| !ring.cycle_was_real || leads_to_a_victim(it)));
         actions.push((0, AbortAsVictim));
     }
 
-    fn next_state(&self, old: &Ring, (index, step): (usize, Step)) -> Option<Ring> {
+    fn next_state(&self, old: &Self::State, (index, step): (usize, Step)) -> Option<Self::State> {
         let mut ring = old.clone();
-        let next_is_held = old.members[(index + 1) % RING].holds;
+        let next_is_held = !old.members[(index + 1) % RING].has_let_go;
         let all_seen = old.members.iter().all(|member| member.seen.is_some());
         let may_confirm = all_seen || !self.keeps(Rule::SearchFirst);
         let me = &mut ring.members[index];
         match step {
-            Step::Lock if !me.aborted && !me.has_held => (me.holds, me.has_held) = (true, true),
             // The call may have been on its way when the root aborted.
             Step::Wait if next_is_held && me.wait.is_none() && me.waits_begun < WAITS_MAX => {
                 me.wait = Some(me.waits_begun);
@@ -124,7 +130,7 @@ impl Model for Confirmation {
             Step::StopWaiting => me.wait = None,
             Step::Abort => me.aborted = true,
             // Whoever waits for it may go on waiting, for an outsider.
-            Step::Unlock => me.holds = false,
+            Step::Unlock => me.has_let_go = true,
             Step::Report => me.reported = me.wait,
             Step::Search if me.seen.is_none() => me.seen = me.reported,
             Step::ConfirmWait if may_confirm && me.seen.is_some() => {
@@ -144,22 +150,31 @@ impl Model for Confirmation {
             // Nobody reads the copy again, and dropping it saves most of the states.
             ring.members[index].reported = None;
         }
+        // What is confirmed ends at once. That is the worst that can happen, and saves most of the other states.
+        let me = &mut ring.members[index];
+        if me.wait_confirmed {
+            (me.wait, me.reported, me.waits_begun) = (None, None, WAITS_MAX);
+        }
+        me.aborted |= me.root_confirmed && index > 0;
+        ring.members[(index + 1) % RING].has_let_go |= ring.members[index].hold_confirmed;
         ring.cycle_was_real |=
-            ring.members.iter().all(|it| it.wait.is_some() && it.holds && !it.aborted);
+            ring.members.iter().all(|it| it.wait.is_some() && !it.has_let_go && !it.aborted);
         Some(ring)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(NO_PHANTOM, |_, it: &Ring| it.cycle_was_real || !it.victim_aborted),
-            Property::sometimes("there is a victim", |_, it: &Ring| it.victim_aborted),
+            Property::always(NO_PHANTOM, |_, it: &Self::State| {
+                it.cycle_was_real || !it.victim_aborted
+            }),
+            Property::sometimes("there is a victim", |_, it: &Self::State| it.victim_aborted),
         ]
     }
 }
 
 #[test]
 fn no_victim_is_innocent() {
-    assert_eq!(crate::broken_property(Confirmation { without: None }), None);
+    assert_eq!(crate::broken_property(Confirmation::<3> { without: None }), None);
 }
 
 #[test]
@@ -167,6 +182,9 @@ fn every_rule_is_needed() {
     use Rule::*;
     for rule in [AskAboutWaits, AskAboutHolds, AskRoots, AskTheTableItself, CompareIds, SearchFirst]
     {
-        assert_eq!(crate::broken_property(Confirmation { without: Some(rule) }), Some(NO_PHANTOM));
+        assert_eq!(
+            crate::broken_property(Confirmation::<2> { without: Some(rule) }),
+            Some(NO_PHANTOM)
+        );
     }
 }
