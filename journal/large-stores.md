@@ -68,6 +68,19 @@ Both builds ran at the same moment on one machine of 32 cores, three times.
 | the same, with a standby | 0.25, 0.24, 0.21 | 0.22, 0.24, 0.22 |
 | the peak of its memory in a start, MB | 28 | 20 |
 
+A first try at 1 GB did not finish in 170 s on that machine's disk, with either build. So **these logs were in memory**, and all six runs were made side by side.
+
+| 1 GB | before | after |
+| --- | --- | --- |
+| the daemon restarts | 7.2, 7.6, 7.6 | **0.52, 0.44, 0.47** |
+| the process restarts | 8.5, 14.9, 12.5 | 11.2, 10.6, 10.8 |
+| the same, with a standby | 7.2, 7.5, 7.5 | **0.46, 0.48, 0.50** |
+| the peak of its memory in a start, MB | 1,402 | 1,295 |
+| filling it | 83, 86, 85 | 86, 86, 86 |
+
+The second row is noisy, since the runs disturbed each other. But the old build's other replays took 7.5 s, so a whole replay may have become slower. That build gathered only an eighth of the values for sorting, in place of a quarter.
+Memory has room for a quarter, so we went back to it. That was not timed again.
+
 ## What is left
 - After a move, every standby copies and replays the whole service again, and is [no help until then](bugs/standby-that-is-behind-takes-over-late.md).
 - A server that is not a store gets no bookmarks from the SDKs, although the protocol offers them.

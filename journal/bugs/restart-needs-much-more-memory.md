@@ -12,7 +12,7 @@ With 100 MB in rows of 32 bytes, a store ran in 1.5 bytes for each byte stored. 
 Recovery kept three things that grow with the store: the entries that it gathers for sorting, of which it counted only the data; each deleted key; and, to resume a checkpoint, each key once more.
 
 ## The fix
-- What is gathered counts with its overhead, and may take an eighth of the values.
+- What is gathered counts with its overhead, and may take a quarter of the values.
 - Deleted keys are packed, and are forgotten at the end of the checkpoint's chunks, which an empty record now marks.
 - A checkpoint copies in the order of the keys, so it is resumed from the last one. Its first chunk says so, since release 0.2.0 kept no order.
 

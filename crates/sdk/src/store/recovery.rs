@@ -32,7 +32,7 @@ use super::{
 };
 use crate::{Error, Result};
 
-/// What is gathered may take so much memory, or an eighth of the values if that is more.
+/// What is gathered may take so much memory, or a quarter of the values if that is more.
 const GATHERED_BYTES_MIN: u64 = if cfg!(test) { 512 << 10 } else { 2 << 20 };
 
 /// The first bytes of an entry's key, its record, and its offset there.
@@ -221,7 +221,7 @@ impl Recovery {
         }
         self.gathered.records.push(record.clone());
         self.gathered.bytes += (size_of::<LogRecord>() + record.data.len()) as u64;
-        if self.gathered.bytes >= GATHERED_BYTES_MIN.max(self.values.bytes() / 8) {
+        if self.gathered.bytes >= GATHERED_BYTES_MIN.max(self.values.bytes() / 4) {
             self.apply_gathered()?;
         }
         Ok(())
