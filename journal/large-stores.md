@@ -25,17 +25,17 @@ At each force the store notes its *place*: its next LSN, and the records of the 
 The daemon answers with a *bookmark*: the watermark of its ledger, which names a committed batch by a random run id, and the last record that was neither aborted nor undecided.
 On the next connection the store undoes all since, and shows the bookmark. It asks for a force whenever it would have 256 KiB to undo and replay, so "nothing" is in fact up to that much.
 
-Each rule has a planted bug, `bookmark-…`, and a test that catches it.
+Each rule but the third has a planted bug, `bookmark-…`, and a test that catches it.
 
 | the values are kept only if | or else |
 | --- | --- |
 | The log reaches the watermark | A log that was restored, or another host's, has other records under those numbers |
 | The tail has not passed that last record | A service that moved away and back has another host's records. An import always begins above all earlier ones |
-| That record has not become aborted | The last resort takes back all records from some LSN on, and leaves the watermarks as they were |
+| That record has not become aborted | The last resort takes back all records from some LSN on |
 | The tail has not passed a record that was undecided | Another process has served meanwhile, and its checkpoint alone holds that commit |
 | The ledger knew every end that the store had heard | The values rest on a commit that the log may yet call aborted |
 
-We first took the watermark for enough. Reading the last resort showed that it is not. We also meant to name the undecided transactions by their ids, but a rolled-back host uses an id twice, so they are named by their records.
+The third rule is a second guard. Its planted bug survived, because the last resort also begins a new generation, which the first rule sees as soon as it is logged. We meant to name the undecided transactions by their ids, but a rolled-back host uses an id twice, so they are named by their records.
 
 A standby's previews carry bookmarks too. So it keeps what it has replayed when its own daemon restarts, which a rolling upgrade does just before it needs that standby. By the second rule it also goes on when the tail moves.
 

@@ -6,7 +6,8 @@
 //! A committed batch never changes. So only these can alter that beginning, and [`find`] looks for each:
 //! - the log has lost the batch, or is another log, as after a restore;
 //! - the tail has passed those records, as it does when they are replaced by another host's copy;
-//! - the last resort has taken back all records from some LSN on.
+//! - the last resort has taken back all records from some LSN on. It also begins a new generation, which reaches no
+//!   earlier watermark. But a standby may ask before the ledger shows that.
 
 use std::collections::BTreeSet;
 
@@ -64,6 +65,6 @@ pub(super) fn find(ledger: &Ledger, server: &Server) -> Option<Bookmarked> {
     let is_valid = (ledger.watermarks().reaches(&mark.end) && mark.next <= stream.next
         || planted!("bookmark-of-another-log"))
         && (stream.tail <= mark.last_standing || planted!("bookmark-below-the-tail"))
-        && (!stream.aborted.contains(&mark.last_standing) || planted!("bookmark-taken-back"));
+        && !stream.aborted.contains(&mark.last_standing);
     is_valid.then_some(mark)
 }

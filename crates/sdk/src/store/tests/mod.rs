@@ -129,6 +129,7 @@ impl Rig {
                     self.tell(Attached { tag, tail: self.tail, next, in_doubt });
                 }
                 Request::Scan(local::Scan { tag, from, .. }) => {
+                    let from = from.max(self.tail);
                     let records =
                         Vec::from_iter(self.log.iter().skip(from as usize).take(2).cloned());
                     self.scanned += records.len();
