@@ -34,6 +34,21 @@ A quicker build shares fewer packets, which hides some of its gain.
 
 With six hosts at saturation, where a turn carries many messages, all three together took 858 and 875 µs to 825 and 853.
 
+### Against `7223469`
+Three alternating runs of 3 s, or 2 s with eight hosts, on 32 idle cores, of which up to 4% was withheld. All builds are without LTO or a profile, and this one has no paced links yet.
+
+| | p99, ms | commits per core-second | of `7223469`'s |
+| --- | --- | --- | --- |
+| **40 hosts of 30, 6,000 a second:** `7223469` | 7.9, 8.6, 8.2 | 408, 401, 408 | |
+| defaults | 2,653, 2,286, 2,267 | 186, 194, 194 | 0.47 |
+| with the setting, and only the first change | 113, 36, 43 | 275, 268, 273 | 0.67 |
+| with the setting, and all three | 46, 39, 55 | 281, 283, 282 | 0.70 |
+| **8 hosts on 16 cores, 12,000:** `7223469` | 18, 15, 14 | 1,004, 983, 982 | |
+| defaults | 4,976, 4,950, 5,391 | 368, 380, 359 | 0.37 |
+| with the setting | 2,496, 2,867, 2,869 | 620, 546, 556 | 0.58 |
+
+**The goals of 0.8 and 1.1 are missed by this work alone.** The rows that jam also pay for aborted work. We did not search for the highest rate that eight hosts hold.
+
 ## How a part is passed over
 | design | gain | why, or why not |
 | --- | --- | --- |
