@@ -67,7 +67,6 @@ impl Host {
         admission.flush(cx.now, &signals, || cx.peers.take_answers(cx.now), &mut cx.out);
         cx.strain.is_network_full = admission.is_network_full(cx.now);
         cx.strain.round_trip = admission.round_trip();
-        cx.strain.queueing = admission.queueing();
     }
 }
 

@@ -69,8 +69,6 @@ impl Calls {
 pub(super) struct RoundTrips {
     /// The latest, without the effect of a single stall. Zero once that is stale.
     pub latest: Duration,
-    /// How much longer than the quickest they take, on average.
-    pub queueing: Duration,
     /// The quickest since `base_began`, and in the [`USUAL_AFTER`] before. So a lasting change becomes usual.
     base: [Option<Duration>; 2],
     base_began: Time,
@@ -98,7 +96,6 @@ impl RoundTrips {
     const RISE_MAX: u32 = 3;
     /// A queue grows or drains as the window changes. A delay that changes by less than this fraction is distance.
     const STEADY_DIVISOR: u32 = 20;
-    const SMOOTHING: u32 = 32;
 
     pub fn is_jammed(&self, now: Time) -> bool {
         now < self.jammed_until
@@ -119,7 +116,6 @@ impl RoundTrips {
         let base = quickest.min(latest);
         let delay = (latest - base).min(Self::RISE_MAX * self.last_delay);
         if took.is_some() {
-            self.queueing = (self.queueing * (Self::SMOOTHING - 1) + delay) / Self::SMOOTHING;
             self.standing = Some(self.standing.map_or(delay, |it| it.min(delay)));
             (self.last_delay, self.latest, self.ended_at) = (latest - base, Duration::ZERO, now);
         } else if delay > Self::JAM {
@@ -138,7 +134,7 @@ impl RoundTrips {
     ) -> Shortage {
         let silence = now.since(self.ended_at);
         if silence > USUAL_AFTER {
-            (self.latest, self.queueing) = Default::default();
+            self.latest = Duration::ZERO;
         }
         // The whole fleet may always have a few under way.
         let least = (FEW / 2) as f64 / f64::from(hosts);

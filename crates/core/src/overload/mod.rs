@@ -352,11 +352,6 @@ impl Admission {
         self.round_trips.latest
     }
 
-    /// How much longer than the quickest it takes, on average.
-    pub fn queueing(&self) -> Duration {
-        self.round_trips.queueing
-    }
-
     pub fn is_network_full(&self, now: Time) -> bool {
         self.round_trips.is_jammed(now) && self.window.places().is_some()
     }

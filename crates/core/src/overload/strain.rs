@@ -35,8 +35,6 @@ pub(crate) struct Strain {
     pub is_network_full: bool,
     /// To the guardians, as last measured.
     pub round_trip: Duration,
-    /// How much longer than the quickest that takes, on average.
-    pub queueing: Duration,
 }
 
 impl Strain {
