@@ -128,7 +128,8 @@ impl Gauge {
         let quartile = *self.window.select_nth_unstable(WINDOW / 4 - 1).1;
         self.window.clear();
         self.window_closed_at = now;
-        *base = quartile.min(*base);
+        // One window may be quick or slow by chance, so the base and a queue each take two in a row.
+        *base = quartile.max(self.last_quartile).min(*base);
         let standing = quartile.min(std::mem::replace(&mut self.last_quartile, quartile));
         let since = self.queue.take().map_or(now, |(_, since)| since);
         if now.since(since) >= DISTANCE_AFTER {
