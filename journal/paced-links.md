@@ -89,7 +89,18 @@ But a connection keeps its order, so one late packet holds up those behind it, a
 
 **With the defaults, that row misses its goal of 250 ms by a factor of eight.**
 
+Two more levers were tried on a later build, in three alternating runs of 3 s (seeds 4520 to 4522). The first had up to 16% of its CPU withheld.
+
+| p99 in ms; segments | as built | TCP Reno in place of BBR | always paced at 2 ms |
+| --- | --- | --- | --- |
+| `--round-trip-ms 2,10` | 2,592, 1,642, 1,752; 73 | 1,986, 1,138, 1,871; 73 | with Reno, and not proved first: 5,963, 567, 2,155; 56 to 79 |
+| `--steal 4-7:20/2,20` | did not end in 20 s, 3,940, 3,055; 72 | 3,004, 3,039, 3,114; 73 | 2,530, 2,623, 1,850; 46 |
+
+Neither cures a row, and neither was kept. The last cell shows that the gauge misses a machine whose cores are full but whose daemons wake quickly: pacing there would save a third of the segments and an eighth of the CPU.
+All these runs were made before extra packets depended on spare CPU.
+
 ## What we guessed wrong
+- **That packets for hot locks always pay.** On simulated cores that were nearly full, they took 18% more CPU, and a slow spell's backlog lasted seconds longer. A host whose timers are late now spends none.
 - **That contended work may always pass.** In a jam most work is retries, whose packets then keep the network full.
 - **That a longer interval is safe for cool work.** The first holder of a hot lock has not waited, and is paced like any other. At 8 ms that jams the hottest keys.
 - **That a quartile is enough against stalls.** One late packet holds up a hundred, which then come together. They now count as one.

@@ -64,8 +64,14 @@ pub(super) fn is_proved_first(cx: &TxnContext, message: &Message) -> bool {
 /// The transaction has just asked for a proof or a force.
 pub(super) fn hurry_if_contended(cx: &mut TxnContext, txn: TxnId) {
     if passes(cx, cx.marks.of(txn)) {
-        cx.log.hurry(if cx.peers.pacing.is_on() { Haste::AtOnce } else { Haste::ToAll });
+        let is_to_all = has_packets_to_spare(cx) && !cx.peers.pacing.is_on();
+        cx.log.hurry(if is_to_all { Haste::ToAll } else { Haste::AtOnce });
     }
+}
+
+/// Whether more packets would free a hot lock sooner. Where cores or the network are full, they slow everything.
+pub(super) fn has_packets_to_spare(cx: &TxnContext) -> bool {
+    cx.strain.has_spare_cpu() && !cx.peers.pacing.is_full()
 }
 
 fn passes(cx: &TxnContext, marks: Option<u32>) -> bool {

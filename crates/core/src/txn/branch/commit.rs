@@ -14,6 +14,7 @@ use super::{Branch, State};
 use crate::{
     context::TxnContext,
     txn::{
+        batching::has_packets_to_spare,
         causes::{already_ended, forgotten_call},
         coordinator::{Coordinator, Work},
         shared::Shared,
@@ -64,7 +65,7 @@ impl Branch {
     /// decision, unless an heir or a delayed server needs the commit to go down the tree in order.
     fn name_watchers(&self, cx: &mut TxnContext) {
         let ballots = self.tree.ballots();
-        if self.chain.next().is_none() && !self.is_any_delayed() && !cx.peers.pacing.is_full() {
+        if self.chain.next().is_none() && !self.is_any_delayed() && has_packets_to_spare(cx) {
             for host in ballots.contended_hosts() {
                 cx.log.watch(host, self.txn, &ballots.digests());
             }
