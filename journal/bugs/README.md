@@ -29,6 +29,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 |  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | open |
+|  | [An old copy of a host may stop as overruled, and not as replaced](old-copy-stops-as-overruled.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
