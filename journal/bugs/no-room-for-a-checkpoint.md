@@ -30,4 +30,5 @@ A server that has not said its size cannot book. It is not asked for a large che
 For bookings: `two_hosts_that_share_disks_take_turns_at_checkpoints_that_do_not_fit_together`, `a_checkpoint_that_has_been_asked_for_fits_although_others_then_fill_the_disks` and their neighbours.
 On real processes, the audit's `small_disks_on_all_guardians` still left a store refused for good, beside bookings. A store may grow to seven sixteenths of the room, and from that very size on it counted as too large for any checkpoint, so its redo took the rest.
 That now begins at a half: `a_server_that_has_grown_as_far_as_it_may_can_still_write_a_checkpoint`.
+Each refused write of such a store then brought on a checkpoint that freed nothing, and the moving room kept it from failing over. It is now asked only if it has garbage.
 [Three causes of hosts that stayed full at rest](small-disks-stayed-full-at-rest.md) are fixed.

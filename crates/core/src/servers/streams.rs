@@ -358,7 +358,7 @@ impl Streams {
                     it.is_way_cleared = true;
                     txns.abort_writers(&mut cx.for_txns(), server, &abort);
                 }
-                if is_over_quota {
+                if is_over_quota && cursor.may_have_garbage() {
                     cursor.ask_for_checkpoint(cx, session, quota);
                 }
             }
@@ -560,6 +560,11 @@ impl Cursor {
                 txn
             }
         })
+    }
+
+    /// If not, a checkpoint for each refused write would only keep the disks busy.
+    fn may_have_garbage(&self) -> bool {
+        self.redo_bytes > 0 || self.bytes - self.bytes / 16 >= self.live_bytes
     }
 
     fn used_bytes(&self) -> u64 {

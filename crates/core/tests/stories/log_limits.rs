@@ -193,6 +193,13 @@ fn a_server_that_has_grown_as_far_as_it_may_can_still_write_a_checkpoint() {
     assert_eq!(write_while_forced(&mut stage, server, 110..161), 161, "redo has taken its room");
     stage.ask(server, local::MoveTail { lsn: 110 });
     assert_all_hosts_work(&mut stage);
+
+    let owner = stage.owner(0);
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    write(&mut stage, server, 161..162, Some(txn));
+    assert_eq!(stage.returned(owner), Err(Reason::Overload));
+    assert!(!is_asked(&mut stage, server), "it is asked for a checkpoint that frees nothing");
 }
 
 /// Each record waits for the force of the last, as in a checkpoint. Returns the first that it cannot write.
