@@ -59,7 +59,18 @@ We had guessed that an invited retry needs no budget, since its lock has room. B
 | while timers are 0.5 ms late, one old retry for ten commits | 15 to 30 | 460 to 3,100 |
 | **the same from 0.25 ms, while over a tenth of the tries are turned away** | 12 to 19 | 135 to 352 |
 
+These runs are from before links were paced. Since then [it takes 8 s](bugs/wide-fleet-jams-on-slow-machines.md).
+
 The price: on a machine whose timers are always that late, a backlog drains slowly for as long as much fresh work is turned away.
+At first the backlog's own refusals counted too. On real processes on a crowded machine, it then drained at 17 to 23 a second after the load had ended, where the key served 30.
+
+## On real processes
+These are single runs of unoptimized builds, with 0.3.0 beside them on the same four cores of a crowded machine. So only large differences count. Every transaction committed.
+
+| | refusals: 0.3.0; with lines | p99, s | median refusal, ms |
+| --- | --- | --- | --- |
+| 50 a second of a key that serves 30, for 8 s. Both kept it at 27 to 32 meanwhile | 637; 561 | 10.9; 8.2 | 15; 11 |
+| `bench --hosts 6 --rate 100 --hottest-rate 12 --seconds 8 --round-trip-ms 15,50` | 662; 396 | 14.1; 9.9 | 292; 144 |
 
 ## Left to try
 Readers in line could be invited together, since they share a turn. PostgreSQL's own locks have no lines, since their queues are not ours to watch.

@@ -50,7 +50,7 @@ The last row also passed with 2 places, with 15 ms, with a gentler fall, and wit
 - That the load which a host has been carrying needs places for 200 ms of commits. On a host that is paused most of the time it needs them for four of its own, longer, epochs.
 
 ## What was not reached
-The aim was a window, a budget and a cap, with few constants. The module has 58 constants for 74, and as many lines as before, since it also took on the retries that wait in line. The locks have five constants more.
+The aim was a window, a budget and a cap, with few constants. The module has 57 constants for 74, and as many lines as before, since it also took on the retries that wait in line. The locks have five constants more.
 
 The pacing of tries that cannot yield stays a controller of its own. Its signal comes from the locks, so in the one window it would hold back every user's work, and owners that can be retried too. Without it a stall turns owners away.
 The pace of the backlog is a second half of the budget.

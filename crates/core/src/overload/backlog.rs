@@ -2,13 +2,13 @@
 //!
 //! A lock invites them as fast as it can serve them. But after a slow spell many locks do so at once. If that fills the
 //! processors, every lock is held for longer, fresh work is turned away too, and the backlog never ends. So while
-//! processors are busy and much work is wasted, the backlog may add only a little to what the host commits.
+//! processors are busy and much fresh work is turned away, the backlog may add only a little to what the host commits.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use super::queue::Place;
 
-/// For each commit, so many tries may be turned away before there is a limit, and so many of the backlog may then begin.
+/// For each commit, so many fresh tries may be turned away before there is a limit, and so many of the backlog may then begin.
 const PER_COMMIT: f64 = 0.1;
 /// While timers are no later than this, the processors have room for the whole backlog.
 const LATENESS_MAX: Duration = Duration::from_micros(250);
@@ -45,9 +45,9 @@ impl Backlog {
         self.has_asked |= is_uninvited;
     }
 
-    pub fn note_end(&mut self, has_committed: bool, is_overload: bool) {
+    pub fn note_end(&mut self, has_committed: bool, is_fresh_refusal: bool) {
         self.commits += f64::from(has_committed);
-        self.refusals += f64::from(is_overload);
+        self.refusals += f64::from(is_fresh_refusal);
         self.turns = self.turns.map(|it| it + f64::from(has_committed) * PER_COMMIT);
     }
 
@@ -62,7 +62,7 @@ impl Backlog {
         let decay = (-length.div_duration_f64(MEMORY)).exp();
         (self.commits, self.refusals) = (self.commits * decay, self.refusals * decay);
         let is_limited =
-            lateness > LATENESS_MAX && self.refusals > PER_COMMIT * self.commits.max(1.0);
+            lateness > LATENESS_MAX && self.refusals > (PER_COMMIT * self.commits).max(1.0);
         let turns = self.turns.unwrap_or_default().min(1.0) + 1.0 / f64::from(hosts);
         (self.turns, self.has_asked) = (is_limited.then_some(turns), false);
         self.waiting.retain(|(.., request)| is_queued(request));

@@ -52,7 +52,7 @@ pub(super) struct Crowd {
     /// Since then, the oldest request has always waited for longer than [`FRESH`].
     backlog_since: Option<Time>,
     suspended_until: Time,
-    /// Since then, not even tries that have met no full queue have been prompt.
+    /// While not even tries that have met no full queue are prompt: since when `stall` has not been counted.
     stalled_since: Option<Time>,
     /// How long that has lasted, while there has been a limit. Waiting for so long says nothing about the keys.
     stall: Duration,
@@ -116,8 +116,9 @@ impl Crowd {
     }
 
     pub fn tick(&mut self, now: Time) {
-        if let Some(since) = self.stalled_since {
-            self.stall = self.stall.max(now.since(since)).min(STALL_MAX);
+        // The times add up, since a reader can be prompt in the middle of a stall of the disks.
+        if let Some(since) = &mut self.stalled_since {
+            self.stall = STALL_MAX.min(self.stall + now.since(std::mem::replace(since, now)));
         }
         // A host with few requests never has one that waits for long, and would feed a jam for ever.
         let is_over = |it: &Try| it.counts_until + self.stall * it.is_crowded.into() <= now;

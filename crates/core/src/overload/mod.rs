@@ -176,7 +176,7 @@ impl Admission {
         if let Some(user) = self.user_of_txn.remove(&txn) {
             self.crowd(user).note_end(now, txn, is_overload);
         }
-        self.backlog.note_end(abort.is_none(), is_overload);
+        self.backlog.note_end(abort.is_none(), is_overload && now.since(Time(age)) < PAUSE_MAX);
         self.retries.note_end(now, txn, age, abort);
     }
 
