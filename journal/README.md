@@ -42,7 +42,11 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Coordinator survival](coordinator-survival.md) | Who decides when the birth host dies? | Its replicated log. One election settles all that it had begun |
 | [**One force**](one-force.md) | How does a commit survive a rollback, and still take one force? | Each return is proved from the memory of three replicas, and the decision holds the redo |
 | [What limits a commit](commit-roofline.md) | Why is it slower than the unsafe one? | Cold wake-ups, one core that finishes all writes, and the slower of two guardians. A spare witness halves the tail |
-| [On many machines](one-force-on-vms.md) | Does the commit with one force carry the target? | No. Packets queue, and hot keys are past their limit. A congested host now sends a third fewer packets |
+| [**The commit without proofs**](commit-without-proofs.md) | What does the operator's word on rollbacks buy? | 20 segments in place of 60, for a fence after every crash |
+| [**Paced links**](paced-links.md) | How does the default commit send fewer packets, and hold hot locks for less time? | Links are paced while a queue stands. Contended work passes, goes to all guardians, and has watchers |
+| [**Plans**](plans.md) | How are independent calls sent as one request? | An owner within the daemon runs them. The real owner still sends Commit |
+| [Early locks](early-locks.md) | May a store pass a hot lock on as its handler returns? | In a model, yes: under twelve rules, one of which our first draft lacked |
+| [On many machines](one-force-on-vms.md) | Does the commit with one force carry the target? | No. Packets queue, and hot keys are past their limit. Fewer packets helped |
 | [Fences through relays](fence-relays.md) | How do 1,000 hosts fence at each other after a power loss? | Through one relay each, with about 2√n links for a host |
 | [Starting a wide fleet](wide-starts.md) | What does a start cost that grows with the fleet? | Links to strangers. The roll call now takes the relays, and guardians answer for a dead host |
 | [A model of that commit](commit-model.md) | Does it hold under rollbacks and losses of memory? | After the holes of two drafts were mended. Some rules could go |
@@ -95,6 +99,8 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Scans](store-scans.md) | How does a scan keep phantoms out, and how are values kept in order? | Ranges whose waits are put in terms of keys, over a B-tree with packed leaves |
 | [Idempotent requests and events](store-requests.md) | Where do they live, and how does a caller reach them? | Under reserved keys, by calls that the store answers itself |
 | [Counters](counters.md) | How can many transactions update one key at once, within a bound? | By escrow: adds share a lock, and wait only when the bound makes their answer depend on others |
+| [Reserving space](reserving-space.md) | How does a full disk clear by itself? | A log makes its files before each promise, and has no fixed size |
+| [Large stores](large-stores.md) | How is a large store away for less time? | It keeps its values over its daemon's restart, and a standby takes over from a replay |
 
 ## Deadlocks
 | entry | question | answer |
@@ -104,6 +110,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [**Sweeps**](sweeps.md) | How is every cycle broken in time among 100,000 waits? | Ask hosts and not transactions, sieve the graph once, and accuse of cycles that will last |
 | [Cut links](cut-links.md) | How is a cycle found when its hosts cannot all reach each other? | A repeated question also goes by way of the host that said whom to ask |
 | [Victims](deadlock-victims.md) | Who is aborted, and how do we know that the cycle is real? | One that frees all, once every server and root in it has confirmed it |
+| [**Confirming first**](confirm-first.md) | How does the detector need fewer round trips, and not believe liars? | It asks about a whole knot once, and only then chooses victims |
 
 ## Jams and overload
 In the order in which they happened. Most are superseded, in whole or in part, and say so at the top. Those in bold describe the system as it is.
@@ -128,6 +135,8 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [**One cap**](one-cap.md) | How little overload control is enough? | A cap on each lock's queue, a pace that follows the queueing delay, and timeouts that follow the round trip |
 | [**Pacing owners**](pacing-owners.md) | How does a stall spare owners that cannot retry? | A full queue marks them, and their birth host keeps a congestion window |
 | [**Storms**](storms.md) | Why did 400 hosts jam when one came back, where 64 did not? | Each sender had a budget, and all aimed at one slow machine. Searches now spare it, and dials take turns |
+| [**One window**](one-window.md) | What did each controller of overload buy? | Little that one admission window does not |
+| [**Lines**](lines.md) | How do retries at a hot lock neither starve nor swamp it? | They keep their place in a line, and the lock invites them |
 
 ## Processes, packets and CPU
 | entry | question | answer |
@@ -137,6 +146,8 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Packets](packets.md) | What does a packet cost between machines? | Enough to set the limit. Links are made ahead, and acknowledgements wait for a ride |
 | [Wake-ups](wake-ups.md) | Where does a daemon's CPU go? | Three quarters to the kernel, above all for waking others |
 | [A transaction's CPU](cpu.md) | What shortens a turn? | The allocator and the build, a little. A second thread lost |
+| [Less CPU for each turn](cheaper-turns.md) | Where does a daemon's CPU go, and which durable writes are spare? | Passing over idle parts and reusing buffers saves 7%. The rest is flat, and no durable write is spare |
+| [The guided build](guided-build.md) | What do a profile, another allocator and huge pages gain? | Only the profile is worth its cost |
 | [The time line](time-line.md) | Where does a commit's time go? | At 8 hosts, nowhere in particular. At 40, to their one disk |
 
 ## Ways in
