@@ -50,6 +50,8 @@ In the simulator every store keeps its values. About two seeds in three find a b
 
 The host says so after 250 ms without a ready process. A quicker start keeps the service, since a move makes every standby copy it anew. As in a planned move, the host is asked last, so a dead third group closes nothing.
 
+A second process that has waited for the name does not give way. At first it did, and [a deploy then left the old version serving](bugs/deploy-leaves-the-old-version-serving.md).
+
 ## Memory
 - **The daemons.** Counting each record's overhead towards a checkpoint would alone leave an index as large as the store. Packing alone would leave it at 0.7 times. Both give under a sixth.
   We first counted the overhead in full. That brought the checkpoints of small stores forward for no gain, so it counts only up to the size of the last checkpoint.

@@ -203,6 +203,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](defaults-carry-less-load.md) | fixed |
 |  | [A deferred trigger now runs before a transaction's later calls if they have any other setting, so a broken rule commits.](deferred-trigger-runs-before-later-calls.md) | fixed |
 |  | [In a transaction of two calls, a deferred trigger sees an empty string for a setting that nobody has ever set, and stores a wrong value.](deferred-trigger-sees-an-unset-setting-as-empty.md) | fixed |
+|  | [Deploying a large named service by a second process moves it to a standby that runs the old version](deploy-leaves-the-old-version-serving.md) | fixed |
 |  | [A deposed leader took itself for a machine that had been set back](deposed-leader-thought-itself-set-back.md) | fixed |
 |  | [A Java pool's cycle is not broken if one member waits while PostgreSQL describes its statement, as it does whenever Spring's JdbcTemplate gets a null argument.](described-statement-hides-a-cycle.md) | fixed |
 |  | [A server's force waited for room that only its own checkpoint could free](diary-waited-for-its-own-garbage.md) | fixed |

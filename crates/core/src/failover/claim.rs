@@ -287,10 +287,12 @@ impl Candidate {
         }
     }
 
-    /// Whether it would give way to a standby that has caught up.
+    /// Whether it would give way to a standby that has caught up. A process that has waited for the name may be a new
+    /// version, which that standby lacks.
     fn is_replaying(&self, cx: &Context) -> bool {
         self.policy.has_waited_for_start(cx.now)
             && cx.servers[self.id].has_started()
+            && !cx.servers[self.id].was_spare
             && self.stranded.is_empty()
     }
 

@@ -104,6 +104,9 @@ impl Host {
 
     pub(super) fn offer_names_to_spares(&mut self, gone: SessionId) {
         let spares = std::mem::take(&mut self.spares).into_iter();
-        spares.filter(|(it, _)| *it != gone).for_each(|(it, attach)| self.attach(it, attach));
+        for (spare, attach) in spares.filter(|(it, _)| *it != gone) {
+            self.attach(spare, attach);
+            self.cx.servers.note_was_spare(spare);
+        }
     }
 }

@@ -52,6 +52,8 @@ pub(crate) struct Server {
     bookmark: Option<Bytes>,
     pub prepares_when_asked: bool,
     pub duty: Duty,
+    /// Its present process has waited for the name while another held it.
+    pub was_spare: bool,
     /// Its present process has been called, and so may have data in its memory.
     pub was_called: bool,
     /// It has voted for changes that are only there.
@@ -377,6 +379,12 @@ impl Servers {
     pub fn note_scan(&mut self, session: SessionId) {
         if let Some(id) = self.of(session) {
             self.servers[id.0].steps += 1;
+        }
+    }
+
+    pub fn note_was_spare(&mut self, session: SessionId) {
+        if let Some(id) = self.of(session) {
+            self.servers[id.0].was_spare = true;
         }
     }
 

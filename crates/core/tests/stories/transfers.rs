@@ -519,6 +519,23 @@ fn a_process_that_has_replayed_at_once_keeps_its_service() {
 }
 
 #[test]
+fn a_second_process_that_has_waited_on_the_serving_host_keeps_the_service_while_it_replays() {
+    let mut plot = Plot::large();
+    let (standby, _) = caught_up(&mut plot, 8);
+    let second = plot.stage.start(4, "store", Style::TwoPhase);
+    plot.stage.kill(plot.store);
+    plot.stage.pass_ms(10);
+    assert!(plot.stage.attached(second).is_some());
+    let seen = watch(&mut plot.stage, standby, 3000);
+    assert_eq!(seen.attached, None, "the old version has taken over from the new one");
+
+    plot.stage.ask(second, local::Ready {});
+    plot.store = second;
+    restart_process(&mut plot);
+    assert!(watch(&mut plot.stage, standby, 900).attached.is_some());
+}
+
+#[test]
 fn a_standby_that_is_replaying_too_leaves_a_starting_process_alone() {
     let mut plot = Plot::large();
     start_with(&mut plot.stage, 8, &local::Bookmark::default());
