@@ -119,6 +119,8 @@ def test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit(cluster: Clust
                 once(host, 1, "bank", "fill key 10 100000")
         assert cluster.status(1).counters.get("sessions_expelled", 0) == 0
         cluster.restart_daemon(1)
+        cluster.kill_service(1, "bank")
+        cluster.serve(1, "bank")
         assert once(host, 1, "bank", "count key9") == "7" * 100_000
         assert once(host, 1, "bank", "count other") == "0"
 

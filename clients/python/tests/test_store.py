@@ -4,7 +4,7 @@ import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import HOSTS, Cluster
+from cluster import HOSTS, Cluster, eventually
 from helpers import once, once_async, storing
 
 import amalgam
@@ -142,13 +142,15 @@ async def test_a_large_value_comes_back_whole_and_in_slices(cluster: Cluster) ->
         assert await access.get_slice("film", 5_999_999, 3) == content[5_999_999:6_000_002]
         return b""
 
-    async with (
-        AsyncHost(cluster.socket(0), timeout=60) as host,
-        storing(cluster, 2, "films", films),
-    ):
-        await once_async(host, 2, "films", "write")
-        await asyncio.to_thread(cluster.restart_daemon, 2)
-        await once_async(host, 2, "films", "read")
+    async with AsyncHost(cluster.socket(0), timeout=60) as host:
+        async with storing(cluster, 2, "films", films):
+            await once_async(host, 2, "films", "write")
+            await asyncio.to_thread(cluster.restart_daemon, 2)
+            await once_async(host, 2, "films", "read")
+        # That store has kept its memory. A new one has only the log.
+        await asyncio.to_thread(eventually, lambda: "films" not in cluster.status(2).servers)
+        async with storing(cluster, 2, "films", films):
+            await once_async(host, 2, "films", "read")
 
 
 @pytest.mark.anyio

@@ -18,7 +18,7 @@ use amalgam_lab::{
     faults::Fault,
 };
 use tempfile::TempDir;
-use tokio::process::Command;
+use tokio::{process::Command, task::JoinHandle};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_amalgam");
 pub const ALL: [HostId; 4] = [0, 1, 2, 3];
@@ -104,6 +104,16 @@ impl Fleet {
         let status = self.hosts[host as usize].status().await.unwrap();
         status.counters.get(name).copied().unwrap_or(0)
     }
+}
+
+/// A store that outlives its daemon keeps its memory, so only a new one shows what the log holds.
+pub async fn restart_store<T: Send + 'static>(
+    serving: JoinHandle<T>,
+    serve: impl Future<Output = T> + Send + 'static,
+) -> JoinHandle<T> {
+    serving.abort();
+    assert!(serving.await.is_err_and(|it| it.is_cancelled()), "the store has ended by itself");
+    tokio::spawn(serve)
 }
 
 /// Runs any number of `put KEY VALUE`, and then `get KEY`, `reject`, or `via HOST SERVICE ...`.

@@ -6,7 +6,7 @@ use amalgam::{
 };
 use amalgam_lab::faults::Fault;
 
-use crate::fleet::{Fleet, LIMIT};
+use crate::fleet::{Fleet, LIMIT, restart_store};
 
 const SIZE: usize = 100_000_000;
 const STEP: usize = PAYLOAD_BYTES_MAX - 1;
@@ -25,7 +25,8 @@ async fn film(mut txn: Access, request: Bytes) -> Result<Bytes> {
 #[tokio::test]
 async fn a_streamed_value_survives_a_crash_and_an_aborted_append_leaves_no_trace() {
     let fleet = Fleet::start(&[]).await;
-    tokio::spawn(store::serve(fleet.cluster.socket(1), "film", Durability::Recoverable, film));
+    let serve = || store::serve(fleet.cluster.socket(1), "film", Durability::Recoverable, film);
+    let serving = tokio::spawn(serve());
     fleet.wait_for_server(1, "film").await;
     let content = &(0..SIZE as u32 / 4).flat_map(u32::to_le_bytes).collect::<Vec<_>>();
     let host = fleet.hosts[0].with_timeout(LIMIT);
@@ -40,6 +41,7 @@ async fn a_streamed_value_survives_a_crash_and_an_aborted_append_leaves_no_trace
     aborted.call(1, "film", vec![b'+'; STEP]).await.unwrap();
     aborted.abort();
     fleet.bounce(Fault::Kill, &[1]);
+    restart_store(serving, serve()).await;
     fleet.wait_for_server(1, "film").await;
     assert_eq!(fleet.call(1, "film", "size").await, format!("Some({SIZE})"));
     let download = |mut txn: Caller| async move {

@@ -19,7 +19,7 @@ use axum::http::{Request, Response, StatusCode};
 use tokio::sync::Notify;
 use tower::{BoxError, Layer, ServiceExt, service_fn};
 
-use crate::fleet::{Fleet, amalgam, eventually, obey};
+use crate::fleet::{Fleet, amalgam, eventually, obey, restart_store};
 
 pub async fn set_limits(fleet: &Fleet, limits: &str) {
     let directory = fleet.cluster.layout().host(1);
@@ -130,7 +130,9 @@ async fn try_once(fleet: &Fleet, service: &str, request: String) -> Result<Bytes
 async fn an_idle_transaction_cannot_hold_a_store_at_its_log_limit() {
     let fleet = Fleet::start(&[]).await;
     set_limits(&fleet, "log_mib = 8").await;
-    fleet.add_store(1, "disk", Durability::Recoverable).await;
+    let serve = || store::serve(fleet.cluster.socket(1), "disk", Durability::Recoverable, obey);
+    let serving = tokio::spawn(serve());
+    fleet.wait_for_server(1, "disk").await;
     let mut idle = fleet.hosts[2].with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
     idle.call(1, "disk", "put other 1").await.unwrap();
     let value = |round: usize| round.to_string().repeat(50_000);
@@ -140,6 +142,7 @@ async fn an_idle_transaction_cannot_hold_a_store_at_its_log_limit() {
     assert_eq!(idle.commit().await.unwrap_err().reason(), Some(Reason::Overload));
     assert_eq!(fleet.counter(1, "sessions_expelled").await, 0);
     fleet.bounce(Fault::KillManager, &[1]);
+    restart_store(serving, serve()).await;
     assert_eq!(fleet.call(1, "disk", "get 9").await, value(24));
     assert_eq!(fleet.call(1, "disk", "get other").await, "");
 }
@@ -180,8 +183,8 @@ async fn a_store_that_is_beyond_its_new_limit_is_not_closed_at_each_write() {
 
 async fn lower_the_limit_of_5_mb_to(limit: &str) {
     let fleet = Fleet::start(&[]).await;
-    let serve = store::serve(fleet.cluster.socket(1), "disk", Durability::Recoverable, obey);
-    let serving = tokio::spawn(serve);
+    let serve = || store::serve(fleet.cluster.socket(1), "disk", Durability::Recoverable, obey);
+    let serving = tokio::spawn(serve());
     fleet.wait_for_server(1, "disk").await;
     let put = |key: usize| format!("put {key} {}", "7".repeat(200_000));
     for key in 0..25 {
@@ -189,6 +192,7 @@ async fn lower_the_limit_of_5_mb_to(limit: &str) {
     }
     set_limits(&fleet, limit).await;
     fleet.bounce(Fault::KillManager, &[1]);
+    let serving = restart_store(serving, serve()).await;
     for _ in 0..20 {
         assert_eq!(fleet.call(1, "disk", "get 24").await.len(), 200_000);
         assert!(try_once(&fleet, "disk", put(0)).await.unwrap_err().is_transient());

@@ -7,7 +7,7 @@ use amalgam::{
 use amalgam_lab::faults::Fault;
 use futures::future::join_all;
 
-use crate::fleet::{ALL, Fleet};
+use crate::fleet::{ALL, Fleet, restart_store};
 
 const BERTHS: usize = 5;
 
@@ -49,13 +49,17 @@ async fn start() -> Fleet {
 
 #[tokio::test]
 async fn a_scan_of_many_pages_is_in_order_before_and_after_a_crash() {
-    let fleet = start().await;
+    let fleet = Fleet::start(&[]).await;
+    let serve = || store::serve(fleet.cluster.socket(1), "quays", Durability::Recoverable, quays);
+    let serving = tokio::spawn(serve());
+    fleet.wait_for_server(1, "quays").await;
     for request in ["put n.", "put n0", "fill 20000"] {
         fleet.call(1, "quays", request).await;
     }
     let expected = (0..20_000).map(|it| format!("n/{it:05}")).collect::<Vec<_>>().join(" ");
     assert!(fleet.call(1, "quays", "list n/").await == expected);
     fleet.bounce(Fault::Kill, &ALL);
+    restart_store(serving, serve()).await;
     fleet.wait_for_server(1, "quays").await;
     assert!(fleet.call(1, "quays", "list n/").await == expected);
 }
