@@ -18,7 +18,7 @@ A new log still takes five files. No force does more work, and the log's format 
 The reserve is one and a half segments and a save. The spares now hold all of it, and whatever can wait does so until they do.
 
 What makes that affordable: **the garbage before the last save is as good as a spare.** A pass needs no save until it reaches the last one, and by then it has freed that garbage. So a save only turns spares into garbage, and a pass turns it back.
-With a ledger of 30 segments, an idle log has 66 files, or 70 on a disk that allows no more. Its spares are made ahead of a save, where they used to be made behind it, with commits waiting.
+With a ledger of 30 segments, an idle log has 66 files, though [more on a small disk](bugs/idle-log-keeps-the-spares-of-a-shortage.md). Its spares are made ahead of a save, where they used to be made behind it, with commits waiting.
 
 Wrong guesses on the way, each shown by a test that already existed:
 
@@ -44,6 +44,20 @@ The server is asked when its host and a majority have answered. Each disk answer
 
 It costs a round trip and the making of the files before a checkpoint of over a segment, and two polls a second while that lasts. There may be gigabytes of spares at a crash, so a start reads only the first page of those beyond the fourth.
 Nobody can book more than is stored: the ward limits a server to the size of its records, and a guardian limits the ward to twice what it holds of them.
+
+## On real processes
+An independent check ran six hosts, each with a small file system in memory, and two stores of 12 MB whose values were rewritten all the time. It killed daemons and stores, filled and freed the disks, and went from 0.3.0 and back on nearly full disks.
+No commit was lost or mixed, and writes always went on.
+
+Disks far below the size that the manual asks for refuse more than before. These are debug builds on a busy machine, with 120 MB as that size:
+
+| in 30 s: commits, and tries that failed | 0.3.0 | with bookings |
+| --- | --- | --- |
+| disks of 120 MB | 373 and 0 | 389 and 0 |
+| disks of 80 MB | 209 and 204 | 170 and 868 |
+| the same, commits in a longer run | about 350 | about 60 |
+
+The likely cause is that one host's booking shrinks the other's share at once. That store's redo is then refused, which brings on its own checkpoint, and so they take turns.
 
 ## What it did not do
 It was meant to delete more than it adds, and does not. It removed the cap on spares and the host's own count of promised room, and added the bookings.

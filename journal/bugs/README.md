@@ -15,7 +15,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
+|  | [A cycle goes unseen while one of its servers is held back for the disks](held-back-server-reports-no-waits.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
+|  | [A log that has met its disk's limit keeps more files at rest than one that never has](idle-log-keeps-the-spares-of-a-shortage.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
 |  | [A Java program is refused, until an operator accepts it, after a migration has made one of its PostgreSQL tables anew outside its pools](java-outside-migration-is-taken-for-a-restore.md) | open |
 |  | [A Java cycle lasts until a deadline if it passes a MariaDB pool with another default database, an outside reader, or a PostgreSQL row's second sharer](java-pool-misses-rare-waits.md) | open |
@@ -335,7 +337,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A binary result below the limit is rejected, and Python and Rust misread each other's](idempotent-result-below-the-limit-is-rejected.md) | fixed |
 | S8 | [A connection with one unread byte could keep 8 MB of the daemon's memory](idle-buffers.md) | fixed |
 |  | [An idle host that is cut off from all its peers stays ready, and `service move`, `service list` and `fleet reopen` say that all is well](idle-cut-off-host-passes-for-ready.md) | fixed |
-|  | [A log that has met its disk's limit keeps more files at rest than one that never has](idle-log-keeps-the-spares-of-a-shortage.md) | fixed |
 |  | [An idle standby that had given up a claim never claimed again](idle-standby-never-claims-again.md) | fixed |
 |  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](init-overwrote-a-key.md) | fixed |
 |  | [In Python frameworks other than Starlette, middleware inside `Join` that ends a body after an error commits half of a handler's work](inner-middleware-commits-half-an-endpoint.md) | fixed |

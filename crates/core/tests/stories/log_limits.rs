@@ -640,3 +640,23 @@ fn a_server_that_restarts_is_not_asked_for_a_checkpoint_that_does_not_fit() {
     stage.pass_ms(3000);
     assert!(!is_asked(&mut stage, server), "it is asked after its restart");
 }
+
+// Known issue: journal/bugs/checkpoint-of-unknown-size-is-not-booked.md
+#[test]
+#[should_panic(expected = "it may not finish")]
+fn a_server_that_crashes_just_before_the_end_of_its_checkpoint_may_finish_it_on_full_disks() {
+    let mut stage = with_disks_of(1000);
+    let server = server_with_data(&mut stage, 0);
+    make_due(&mut stage, server);
+    stage.pass_ms(100);
+    assert!(is_asked(&mut stage, server));
+    for host in 0..4 {
+        let used_bytes = stage.backup(host).used_bytes();
+        stage.resize_disk(host, used_bytes);
+    }
+    assert_eq!(write_while_forced(&mut stage, server, 67..98), 98);
+    stage.kill(server);
+    let server = stage.server(0, "s");
+    stage.pass_ms(30_000);
+    assert!(is_asked(&mut stage, server), "it may not finish");
+}
