@@ -21,7 +21,7 @@ From 930000000 on, the seeds came in rounds that began 10,000 apart, with 500 or
 ## The failures
 | seed | cause | what was done |
 | --- | --- | --- |
-| 2199953290680 | [A host took a move for a revival](bugs/paused-host-took-a-move-for-a-revival.md) | Fixed. [A rarer form](bugs/comparing-host-that-misses-a-move-stops.md) is open |
+| 2199953290680 | [A host took a move for a revival](bugs/paused-host-took-a-move-for-a-revival.md) | Fixed. [A rarer form](bugs/comparing-host-that-misses-a-move-stops.md) was fixed later |
 | 37384325434656 | [A restart beside slow disks ended a term](bugs/restart-beside-slow-disks-ended-a-term.md) | Fixed |
 | 2199953371076 | [A fence waited for its repeat](bugs/fence-waited-for-its-repeat.md) | Fixed |
 | 2199953270966 | [An idle log keeps the spares of a shortage](bugs/idle-log-keeps-the-spares-of-a-shortage.md) | Open. The judge's allowance for a quota had just been removed. It is back, for spare files only |

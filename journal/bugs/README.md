@@ -11,7 +11,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
 |  | [Calls that are made in turn are vetoed as parallel if a third is outstanding meanwhile](calls-in-turn-beside-a-slow-one-are-vetoed.md) | open |
 |  | [A server that has not said its size can be asked for a checkpoint that does not fit](checkpoint-of-unknown-size-is-not-booked.md) | open |
-|  | [A host that is cut off during its roll call stops without need if its guardians change members meanwhile](comparing-host-that-misses-a-move-stops.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
@@ -31,7 +30,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 |  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | open |
-|  | [An old copy of a host may stop as overruled, and not as replaced](old-copy-stops-as-overruled.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
@@ -160,6 +158,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that was behind committed a transaction after its deadline](commit-after-deadline.md) | fixed |
 |  | [The last copies of a commit were dropped in silence after a reopening from a ward that had been set back](commit-written-over-before-a-reopening.md) | fixed |
 |  | [A store can stay closed for seconds while a birth host that has rebooted compares its log with a third host](comparing-host-holds-up-a-fence.md) | fixed |
+|  | [A host that was cut off during its roll call stopped without need if its guardians changed members meanwhile](comparing-host-that-misses-a-move-stops.md) | fixed |
 |  | [An unused function that computes a setting's name, as in current_setting('app.' || key), vetoes every transaction of two calls that leaves a deferred trigger.](computed-setting-name-vetoes-commits.md) | fixed |
 |  | [`REFRESH MATERIALIZED VIEW CONCURRENTLY` passes a reader's lock, so one transaction reads two values of a row and commits.](concurrent-refresh-passes-a-reader.md) | fixed |
 |  | [A handler's `confirm` succeeded although it had read what a forgotten call wrote](confirm-missed-a-forgotten-write.md) | fixed |
@@ -550,6 +549,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A backup was silent about a PostgreSQL adapter that makes no restore points](old-adapter-gets-no-restore-point.md) | fixed |
 |  | [While a host is down and not replaced, an old authority's key stays good on daemons of 0.2.0, and after a rotation that 0.2.0 began](old-authority-outlasts-an-upgrade.md) | fixed |
 | G4 | [An old copy of a host vouched for an empty disk, and a confirmed commit was lost](old-copy-beside-a-bad-disk.md) | fixed |
+|  | [An old copy of a host stopped as overruled, and not as replaced](old-copy-stops-as-overruled.md) | fixed |
 | G5 | [Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts](old-disks-that-lack-a-run.md) | fixed |
 |  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | fixed |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |

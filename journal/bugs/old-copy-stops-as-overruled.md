@@ -1,20 +1,20 @@
 ---
-state: open
-kind: delay
-note: >
-  Its message tells the operator to start it again, which would displace the newer copy. No answer was wrong up to that stop.
+state: fixed
 ---
-# An old copy of a host may stop as overruled, and not as replaced
+# An old copy of a host stopped as overruled, and not as replaced
 
-## How it shows
-At `da299213`, `amalgam sim --seed 4785074604081250` ends with `Conduct: host 1 stopped: this host's log is not the one that its guardians have; start it again to take theirs`.
-That seed is one of those in `plans_break_no_promise_under_faults`. Plans only change its timing.
+Found by the simulator, with seed 4785074604081250 at `27c69c5c`. Plans only changed its timing.
 
-Host 1 has been replaced twice, and its copies keep starting and pushing each other out. One old copy leads term 10 of epoch 1, and is paused.
-It wakes, hears the roster of epoch 2, and sends nothing more for its own group. 25 ms later an old copy stops as `Overruled`. The simulator allows that only after a rollback or a reopening.
+## How it showed
+A copy of a host had just been elected, and was paused while it compared its log. A newer copy replaced it, and moved a guardian.
+The old one woke, heard the new roster, and stopped with "start it again to take theirs". An operator who did so could have displaced the newer copy. No answer was wrong.
 
-## What is known of the cause
-It is not confirmed. No rollback was noted for that copy, and no replica was overruled by a copy. That leaves `Replicas::conform`, which voids the host's own replica if it has overrun the new roster, and then halts.
-If that is so, two things are open. Should a copy that learns of its successor by a roster stop as replaced? And had it really committed entries beyond the handover?
+## The cause
+The same as for [a host that misses a move](comparing-host-that-misses-a-move-stops.md): it lacked the last entries of its epoch, and so was taken for one that former members had elected.
+It had committed nothing beyond the handover, as we first guessed: it had applied entry 49, and the epoch ended at 76.
 
-A story for it is yet to be written, since any change of timing takes it from this seed.
+## The fix
+That rule is gone. The copy enters the new epoch like any other, is refused there for its incarnation, and stops as replaced.
+
+## Tests
+`an_old_copy_that_was_comparing_its_log_stops_as_replaced_although_its_group_has_changed`.

@@ -498,11 +498,32 @@ fn a_host_runs_on_whose_guardians_change_members_while_it_compares_its_log() {
     change_members_behind_a_comparing_host(true);
 }
 
-// Known issue: journal/bugs/comparing-host-that-misses-a-move-stops.md
 #[test]
-#[should_panic(expected = "host 0 stopped")]
 fn a_comparing_host_runs_on_although_it_has_missed_the_end_of_its_epoch() {
     change_members_behind_a_comparing_host(false);
+}
+
+#[test]
+fn an_old_copy_that_was_comparing_its_log_stops_as_replaced_although_its_group_has_changed() {
+    let mut stage = Stage::new(12);
+    commit(&mut stage, &[0, 4]);
+    [8, 9].into_iter().for_each(|host| stage.crash(host));
+    stage.lose_power(LOW);
+    stage.pass_ms(100);
+    assert!(stage.status(0).standing.starts_with("comparing"), "{}", stage.status(0).standing);
+    stage.lose(|from, to, _| from == 0 || to == 0);
+    [8, 9].into_iter().for_each(|host| stage.restart(host));
+    stage.heal();
+    stage.supplant(0, |stage| {
+        commit(stage, &[0, 4]);
+        let now = stage.now;
+        stage.host(0).move_guardian(now, 0, 3, Some(5)).unwrap();
+        stage.pass_ms(500);
+        assert_eq!(stage.host(1).replicas().epoch(0), 1);
+    });
+    stage.lose(|from, to, it| (from == 0 || to == 0) && !matches!(it, Message::Replica(_)));
+    stage.pass_ms(1000);
+    assert!(!stage.is_up(0));
 }
 
 fn change_members_behind_a_comparing_host(gets_entries: bool) {

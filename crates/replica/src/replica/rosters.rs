@@ -264,13 +264,6 @@ impl Replicas {
         // A handover waits until a majority has every record, and a reopening until all survivors have.
         let is_held_elsewhere = excess.is_none() && (!is_left_out || !roster.survivors.is_empty())
             || replica.is_blank();
-        // It may have been elected by former members, and has served nothing yet.
-        let has_led_revival = at == OWN
-            && self.writer.has_opened()
-            && self.objection == Some(Standing::Comparing)
-            && self.writer.settled() == 0
-            && replica.store.applied < roster.after
-            && !(roster.epoch == old.epoch + 1 && replica.leads_up_to(roster));
         if at == OWN && !is_member {
             out.push(Output::Stop(Fatal::Removed));
         } else if !is_member && is_held_elsewhere {
@@ -280,7 +273,7 @@ impl Replicas {
             out.count("replicas_dropped");
         } else if !is_member {
             self.set_aside(now, at, excess, out);
-        } else if is_left_out || replica.has_overrun(roster) || has_led_revival {
+        } else if is_left_out || replica.has_overrun(roster) {
             self.void(now, at, roster.clone(), excess, out);
         } else {
             let incarnation = self.groups[OWN].established_incarnation();

@@ -44,6 +44,8 @@ pub struct Writer {
     closed_at: Option<Time>,
     /// The last batch of earlier runs, known once the ward has been open.
     inherited: Option<BatchId>,
+    /// The epoch in which it was last open.
+    open_epoch: u64,
 
     /// Records that wait for another to take them along, each under the host that it is about.
     riders: BTreeMap<HostId, Record>,
@@ -265,6 +267,11 @@ impl Writer {
         if last_batch.run == self.run {
             self.settle(last_batch.number);
         } else if self.inherited.is_some_and(|inherited| inherited != last_batch) {
+            // Former members may have elected it in an epoch that had ended. That batch is then a forerunner's.
+            if self.open_epoch < group.roster().epoch && self.settled == 0 {
+                group.halt(turn);
+                return self.close(turn);
+            }
             return turn.out.push(Output::Stop(Fatal::Replaced));
         }
         let open_term = group
@@ -276,6 +283,7 @@ impl Writer {
         let Some(term) = open_term else { return };
         if self.open.replace(term).is_none() {
             self.inherited.get_or_insert(last_batch);
+            self.open_epoch = group.roster().epoch;
             if !self.proposed.is_empty() {
                 turn.out.add(
                     "batches_proposed_again",
