@@ -147,6 +147,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Wake-ups](wake-ups.md) | Where does a daemon's CPU go? | Three quarters to the kernel, above all for waking others |
 | [A transaction's CPU](cpu.md) | What shortens a turn? | The allocator and the build, a little. A second thread lost |
 | [Less CPU for each turn](cheaper-turns.md) | Where does a daemon's CPU go, and which durable writes are spare? | Passing over idle parts and reusing buffers saves 7%. The rest is flat, and no durable write is spare |
+| [Where a transaction waits when the fleet is busy](long-turns.md) | Why is a busy fleet slower than `7223469`, even without proofs? | Eight hosts wait for their daemons' longer turns, and forty for the disk that they share. Changes to the pace of forces were not kept |
 | [The guided build](guided-build.md) | What do a profile, another allocator and huge pages gain? | Only the profile is worth its cost |
 | [The time line](time-line.md) | Where does a commit's time go? | At 8 hosts, nowhere in particular. At 40, to their one disk |
 
