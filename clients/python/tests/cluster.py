@@ -23,6 +23,8 @@ ROOT = TESTS.parents[2]
 BUILD = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
 #: And as many replicas. scripts/test runs the tests of faults once more with six, which users get.
 HOSTS = 6 if "SIX_REPLICAS" in os.environ else 3
+#: The page of a VMClock device whose machine has never been set back.
+VM_GENERATION = struct.pack("<4s20xQ80x", b"VCLK", 1 << 8)
 
 
 def eventually(condition: Callable[[], object], seconds: float = 30) -> None:
@@ -41,8 +43,10 @@ class Cluster:
         self._services: dict[tuple[int, str], subprocess.Popen[bytes]] = {}
         self._listeners: dict[tuple[int, str], socket.socket] = {}
         size = ["--hosts", str(HOSTS), "--replicas", str(HOSTS)]
-        word = ["--set", "machines_are_never_rolled_back=true"] if HOSTS < 4 else []
-        self.command("init", *size, *word, "--dir", str(directory))
+        # Three replicas need this or the word on rollbacks, which would skip the proofs.
+        device = directory.with_name("vmclock")
+        device.write_bytes(VM_GENERATION)
+        self.command("init", *size, "--set", f"vmclock={device}", "--dir", str(directory))
         for host in range(HOSTS):
             text = self._config(host).read_text()
             lines = "".join(f"{name} = {value}\n" for name, value in settings.items())
