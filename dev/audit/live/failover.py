@@ -187,7 +187,7 @@ def failover_of_a_service_just_named(seed: str) -> Any:
     async def each_round(cluster: Any, *_: object) -> None:
         draw, service = cluster.random, unnamed.pop()
         host, kind = service["hosts"][0], len(unnamed) % 3
-        if kind == 0:
+        if kind == 0 and not trace.header.get("never_rolled_back"):
             await revert(cluster, host, lambda: name_and_move(cluster, service), outlasts=True)
         elif kind == 1:
             copy = await harms.back_up_all(cluster, host)

@@ -10,6 +10,7 @@ PLAYED_AGAIN = [
     "backups_under_kills",
     "failover_after_each_fault",
     "failover_amid_moves",
+    "failover_of_a_service_just_named",
     "failover_with_lost_memory",
     "fleet_grows_and_shrinks",
     "harms_with_six_replicas",
