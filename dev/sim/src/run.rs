@@ -519,7 +519,17 @@ mod tests {
     #[test]
     fn a_turn_that_skips_idle_parts_does_all_that_a_whole_turn_does() {
         let kinds = [0, DEFAULTS, FAILOVER, REVERT, REVERT | AMNESIA, UNTUNED | LAST_CALLS];
-        for seed in (0..36).zip(kinds.into_iter().cycle()).map(|(seed, kind)| seed | kind) {
+        compare_quick_and_whole_turns(&kinds, 36);
+    }
+
+    #[test]
+    fn skipping_idle_parts_changes_nothing_with_plans_or_without_proofs() {
+        let kinds = [NEVER_ROLLED_BACK, PLANS, NEVER_ROLLED_BACK | PLANS | FAILOVER];
+        compare_quick_and_whole_turns(&kinds, 9);
+    }
+
+    fn compare_quick_and_whole_turns(kinds: &[u64], seeds: u64) {
+        for seed in (0..seeds).zip(kinds.iter().cycle()).map(|(seed, kind)| seed | kind) {
             let [quick, whole] = [true, false].map(|skips_idle_parts| {
                 let draw = || {
                     let (mut mix, dice) = draw_mix(seed, None);
