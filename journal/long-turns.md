@@ -89,5 +89,6 @@ That is a gain, but only for hosts that share a disk. The pace cannot tell a que
 ## What is left to try
 Only less work on the loop's thread can shorten its turns. No function has more than 4% of the samples by itself, apart from one lock in the kernel, which we take for wake-ups.
 - **Guardians' ledgers on another thread.** Five of six applications of an entry are a guardian's, so about 11% of a daemon's samples, and no commit waits for them.
-- **Writes to sockets on another thread,** only while the loop never sleeps. [An estimate](cheaper-turns.md#where-the-rest-goes) puts that at 13%.
 - The profile-guided build shortens the same turns. It was not part of these runs.
+
+A thread for the writes to local sockets was [tried before, and lost](cpu.md#a-second-thread-for-local-writes).
