@@ -449,13 +449,10 @@ fn assert_cycles_are_broken(load: (Trace, Conditions), slowness: u32) {
     assert!(broken == [10; 8], "a cycle stood: of ten, the seeds broke {broken:?} in time");
 }
 
-/// Of ten rings beside this load, how many end as deadlocks within so many seconds of closing, or never close.
+/// Of ten rings beside this load, how many end as deadlocks within so many seconds of closing.
 fn cycles_broken(load: (Trace, Conditions), slowness: u32, seed: u64, seconds: u64) -> usize {
-    let rings = rings(load, slowness, seed, seconds + 3);
-    let never_closed = rings.iter().filter(|&&it| it == Ring::NeverClosed).count();
-    assert!(never_closed <= 5, "too few have closed: {rings:?}");
     let is_in_time = |it: &&Ring| matches!(it, Ring::BrokenAfter(us) if *us < seconds * 1_000_000);
-    never_closed + rings.iter().filter(is_in_time).count()
+    rings(load, slowness, seed, seconds + 3).iter().filter(is_in_time).count()
 }
 
 /// What becomes of them, if the run goes on for so many seconds after the load.
