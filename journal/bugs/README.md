@@ -143,6 +143,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An idle transaction could still hold a store at its log limit, if it wrote just after the others were aborted](checkpoint-waits-for-a-late-writer.md) | fixed |
 | S8 | [One user could fill a host with checkpoints, despite `user.transactions`](checkpoints-fill-host.md) | fixed |
 |  | [A client that made checkpoints could hold a lock for ever](checkpoints-outlast-the-time-limit.md) | fixed |
+|  | [After a burst on a narrow network, the hosts' checks of each other kept it full for good](checks-kept-up-a-jam.md) | fixed |
 |  | [A handler that aborted with the reason `deadlock` vetoed the work, which was then not retried](claimed-deadlock-becomes-a-veto.md) | fixed |
 |  | [The cleaner reused damaged segments whose records no replica had](cleaner-erased-unmended-damage.md) | fixed |
 |  | [A log that has to clean in its last file does not outlive the loss of that file](cleaning-in-the-last-file.md) | fixed |

@@ -3,7 +3,7 @@ state: open
 id: H1
 kind: hang
 note: >
-  When many times the network's capacity arrives at once, round trips can stay at half a second for several seconds.
+  When many times the network's capacity arrives at once, round trips can take seconds, and in the simulator nothing commits for 15 s or more.
 ---
 # A burst on a narrow network can delay the breaking of a deadlock
 
@@ -25,7 +25,10 @@ We then let nothing begin while a host's own proof or first force was 5 or 25 ms
 None of 80 cycles was in time, as before. One transaction from each cold host already fills this network for seconds, and no host can know of the others' before it begins its own.
 
 [A quicker detector](../confirm-first.md) does not end it either. Timed from when its last member waits, every ring closes, and none is broken. One message then takes 2 s, and 8 s ten seconds later, since inquiries, pings and watermarks alone are more than the network carries.
-Those must back off before any detector can be in time. The sweeps' own repeats now do.
+Those must back off before any detector can be in time. The sweeps' own repeats now do, and [so do pings and inquiries](checks-kept-up-a-jam.md).
+
+That lets the jam end, but no sooner than 15 s after the burst. The herd's own packets take over a second, so peers count as down, and members abort as `failure`. After that most packets are the replicas' appends, polls and campaigns,
+which repeat every 320 to 500 ms however long an answer takes. With 24 hosts on 3,000 packets a second, nothing had committed again 20 s after such a burst. Left to try: to hold those repeats back by the same count of pings.
 
 ## Tests
 `cycles_are_broken_in_time_when_many_times_what_the_network_carries_comes_at_once` is expected to fail. `decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network` has passed, in all 40 seeds, since the commit was rebuilt.

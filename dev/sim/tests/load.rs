@@ -506,6 +506,17 @@ fn cycles_are_broken_in_time_when_many_times_what_the_network_carries_comes_at_o
     assert_cycles_are_broken(narrow_rush(2000.0), 1);
 }
 
+/// For 1.5 s the hosts are offered fifty times their load, and every host then waits for every other.
+#[test]
+fn checks_of_peers_do_not_keep_up_the_jam_that_a_herd_has_made() {
+    let (hottest_rate, bursts) = (5.0, Some("50:1500ms/6s".parse().unwrap()));
+    let workload = Workload { hottest_rate, bursts, ..Workload::new(48, 2, 40.0, 6.5, 1) };
+    let conditions = Conditions { drain: Duration::from_secs(35), ..wide(Some(12_000)) };
+    let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+    let commits = stories.iter().filter(|it| matches!(it.end, Some((_, Ending::Done)))).count();
+    assert!(commits >= 1000, "it stays down, with {commits} commits");
+}
+
 /// The load takes three quarters of this network, so the backlog of the cut lasts to the end.
 #[test]
 fn the_backlog_of_a_jam_does_not_fill_the_network_again() {

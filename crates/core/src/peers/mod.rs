@@ -4,12 +4,14 @@
 //! one packet too. No transaction has a timer for that. Whoever waits says so with [`Peers::watch`], this module
 //! decides which peers are checked, and [the transaction manager](crate::txn) then adds the questions.
 //!
-//! Lateness must not feed itself, so three rules bound the checks:
+//! Lateness must not feed itself, so four rules bound the checks:
 //!
 //! 1. A peer has one check outstanding. It is repeated only after a long silence, since a link loses nothing unless
 //!    it breaks.
 //! 2. The checks for a wait get rarer as it gets older, and as all answers get slower.
 //! 3. Each awaited peer gets a check a second. Any more come out of one budget, of which half is kept for pressing waits.
+//! 4. In a *jam*, a check waits until the peer has answered all earlier pings. So checks leave no faster than the
+//!    network and the peers get through them. Otherwise a check a second for each pair of hosts could keep up the jam.
 //!
 //! One stall can begin waits on every host at once. Their checks would then fill the network's queue once a second,
 //! so each host moves the checks of its old waits to its own *phase*, a fixed point of each second.
@@ -58,6 +60,10 @@ const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
 const INTEREST: Duration = Duration::from_secs(30);
 /// All hosts together send a closed host one retry in this time.
 const CLOSED_PAUSE: Duration = Duration::from_millis(2);
+/// A host is in a jam if more peers than this have pings to answer during a lull. Fewer cost few checks.
+const JAM_PEERS: usize = 16;
+/// After so long a ping holds up no check, since it may have been lost without a sign.
+const PING_LIFE: Duration = Duration::from_secs(8);
 /// The first check of a peer also waits for a connection and a handshake.
 const FIRST_CONTACT_FACTOR: u32 = 3;
 
@@ -110,6 +116,9 @@ struct Peer {
     wanted_at: Time,
     checked_at: Time,
     fully_checked_at: Time,
+    /// When the last ping left, and how many it has yet to answer.
+    pinged_at: Time,
+    pings: u32,
     /// When its guardians were last told that it is quiet.
     reported_at: Time,
     /// Its group has begun a new term, and it has said nothing since. That counts until then.
@@ -118,6 +127,12 @@ struct Peer {
     closed_until: Time,
     /// Until then it is a stranger, to which there may be no link.
     has_spoken: bool,
+}
+
+impl Peer {
+    fn pings_out(&self, now: Time) -> u32 {
+        if now.since(self.pinged_at) < PING_LIFE { self.pings } else { 0 }
+    }
 }
 
 /// A peer that owes an answer.
@@ -143,6 +158,7 @@ pub(crate) struct Peers {
     tick_at: Time,
     round_trip: Hedge,
     lull: Duration,
+    is_jammed: bool,
     answer_time_min: Duration,
     /// Those since then.
     answers: (Time, Answers),
@@ -165,6 +181,7 @@ impl Peers {
             tick_at: Time::default(),
             round_trip: Hedge::default(),
             lull: Duration::ZERO,
+            is_jammed: false,
             answer_time_min: Duration::ZERO,
             answers: Default::default(),
             late: FxHashMap::default(),
@@ -234,6 +251,11 @@ impl Peers {
         self.debtors.contains_key(&host) && self.health(host) != Health::Down
     }
 
+    /// Whether a question for this peer would only queue behind others, and so should wait.
+    pub fn is_backed_up(&self, now: Time, host: HostId) -> bool {
+        self.is_jammed && self.peers.get(host as usize).is_some_and(|it| it.pings_out(now) > 0)
+    }
+
     /// The check that leaves for this host in this turn, if one does.
     pub fn check_of(&self, host: HostId) -> Option<Check> {
         self.checks.get(&host).copied()
@@ -258,6 +280,8 @@ impl Peers {
             return;
         }
         self.tick_at = now + tick;
+        let behind = self.peers.iter().filter(|it| it.pings_out(now) > 0);
+        self.is_jammed = !self.lull.is_zero() && behind.count() > JAM_PEERS;
         self.debtors.retain(|&host, _| now.since(self.peers[host as usize].wanted_at) <= INTEREST);
         for host in Vec::from_iter(self.debtors.keys().copied()) {
             let waited = now.since(self.peers[host as usize].checked_at);
@@ -289,14 +313,21 @@ impl Peers {
 
     fn begin_check(&mut self, now: Time, host: HostId, at_least: Check) {
         let (longest, (_, uptime)) = (self.longest_interval(), self.uptime);
-        let (peer, check) =
-            (&mut self.peers[host as usize], self.checks.entry(host).or_insert(Check::Brief));
+        let (is_backed_up, peer) = (self.is_backed_up(now, host), &mut self.peers[host as usize]);
         peer.checked_at = now;
+        if host != self.this_host {
+            let debtor = self.debtors.entry(host).or_default();
+            debtor.asked_at.get_or_insert((now, uptime));
+            if is_backed_up && !self.checks.contains_key(&host) {
+                // The earlier ping stands in for this one, so a silence is noticed as soon.
+                return;
+            } else if !debtor.was_lost && !self.checks.contains_key(&host) {
+                (peer.pinged_at, peer.pings) = (now, peer.pings_out(now).saturating_add(1));
+            }
+        }
+        let check = self.checks.entry(host).or_insert(Check::Brief);
         if at_least == Check::Full || now.since(peer.fully_checked_at) >= longest / 2 {
             (peer.fully_checked_at, *check) = (now, Check::Full);
-        }
-        if host != self.this_host {
-            self.debtors.entry(host).or_default().asked_at.get_or_insert((now, uptime));
         }
     }
 }
@@ -327,12 +358,17 @@ impl Peers {
             // The last check was lost with the link, so the next is due at once.
             (peer.checked_at, self.tick_at) = (Time::default(), now);
         }
+        if matches!(message, Message::Pong(_)) {
+            // Counting afresh in quiet times makes up for any ping that was lost.
+            peer.pings = if self.lull.is_zero() { 0 } else { peer.pings.saturating_sub(1) };
+        }
         (peer.has_spoken, peer.deposed_until) = (true, Time::default());
         was_down && self.health(host) != Health::Down
     }
 
     pub fn link_lost(&mut self, now: Time, host: HostId) {
         self.pacing.handle_link_lost(host);
+        self.peers[host as usize].pings = 0;
         let debtor = self.debtors.entry(host).or_insert_with(|| {
             self.peers[host as usize].wanted_at = now;
             Debtor::default()

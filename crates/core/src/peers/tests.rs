@@ -144,3 +144,43 @@ fn a_ping_that_was_lost_with_its_link_is_repeated_even_in_a_lull() {
     assert_eq!(turn(&mut peers, 800, &[]), [1]);
     assert_ne!(peers.health(1), Health::Down);
 }
+
+/// So many peers are awaited in a lull, and answer each ping after `delay_ms`. Returns when host 1 is pinged.
+fn pings_in_a_lull(hosts: u32, delay_ms: u64) -> Vec<u64> {
+    let waits = Vec::from_iter((1..=hosts).map(|host| (host, 0, Urgency::Takeover)));
+    let (mut peers, mut pings) = (peers(), Vec::new());
+    (peers.answer_time_min, peers.lull) = (TICK_MAX, Duration::from_millis(500));
+    for ms in (0..12_000).step_by(100) {
+        for &(_, host) in pings.iter().filter(|&&(sent, _)| sent + delay_ms == ms) {
+            peers.heard(at(ms), host, &Message::Pong(Default::default()));
+        }
+        pings.extend(turn(&mut peers, ms, &waits).into_iter().map(|host| (ms, host)));
+    }
+    pings.into_iter().filter(|&(_, host)| host == 1).map(|(ms, _)| ms).collect()
+}
+
+#[test]
+fn in_a_jam_a_peer_is_checked_no_faster_than_it_answers() {
+    let times = pings_in_a_lull(40, 3000);
+    assert!(times.len() == 4 && times.windows(2).all(|it| it[1] - it[0] >= 3000), "{times:?}");
+    assert_eq!(pings_in_a_lull(40, 60_000).len(), 2, "a ping that is lost must be repeated");
+}
+
+#[test]
+fn a_few_slow_peers_are_checked_every_second_all_the_same() {
+    let times = pings_in_a_lull(16, 3000);
+    assert!(times.len() > 11 && times.windows(2).all(|it| it[1] - it[0] <= 1000), "{times:?}");
+}
+
+#[test]
+fn in_a_jam_a_peer_whose_link_has_broken_is_checked_until_it_answers() {
+    let waits = Vec::from_iter((1..=40).map(|host| (host, 0, Urgency::Routine)));
+    let mut peers = peers();
+    peers.lull = Duration::from_millis(500);
+    assert_eq!(turn(&mut peers, 1000, &waits).len(), 40);
+    peers.link_lost(at(1001), 1);
+    let pinged = (1100..=4000).step_by(100).flat_map(|ms| turn(&mut peers, ms, &waits));
+    let pinged = Vec::from_iter(pinged);
+    assert!(pinged.len() >= 3 && pinged.iter().all(|&host| host == 1), "{pinged:?}");
+    assert_eq!(peers.down().count(), 40, "a silence must be noticed as soon as ever");
+}

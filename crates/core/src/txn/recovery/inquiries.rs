@@ -140,7 +140,7 @@ impl Inquiries {
                 self.keep(cx, txn, Asker::Peer(from));
             } else if cx.log.groups().guardians(txn.birth).contains(&cx.config.host) {
                 self.keep(cx, txn, Asker::Peer(from));
-                if from != txn.birth {
+                if from != txn.birth && !cx.peers.is_backed_up(cx.now, txn.birth) {
                     self.ask(
                         cx,
                         txn,
