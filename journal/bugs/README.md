@@ -288,6 +288,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H3 | [A guardian that had filled its disk during a checkpoint stayed full after that was complete](full-guardian-never-heard-the-tail.md) | fixed |
 | H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](full-network.md) | fixed |
 |  | [A service whose disk is full is restarted at doubling intervals for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | fixed |
+|  | [A store that was full of saved replies refused plans for ever, although those had expired](full-store-refused-plans-after-its-keys-expired.md) | fixed |
 |  | [A server that filled a sweep could have the callers of other servers aborted](full-sweep-turned-bystanders-away.md) | fixed |
 |  | [A backup whose disk was full never deleted its expired cuts](full-vault-is-never-pruned.md) | fixed |
 |  | [A setting that a function makes for one transaction lasts for the proxy's whole session if that function also has a RESET of it, so the next transaction sees another tenant's rows.](functions-local-setting-outlives-its-commit.md) | fixed |

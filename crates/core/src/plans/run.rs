@@ -301,9 +301,10 @@ impl Run {
             out.count("pushed_back");
             return self.fail(recipient.overload(self.txn().birth), steps);
         }
-        let replies = take(&mut self.replies);
-        out.notify(self.owner, PlanReport { txn: self.txn(), replies, ..PlanReport::default() });
-        self.key = None;
+        let (txn, replies) = (self.txn(), take(&mut self.replies));
+        // A full store may refuse only at the commit, and no report follows this one.
+        let has_expired = self.key.take().map(|key| key.has_expired());
+        out.notify(self.owner, PlanReport { txn, replies, has_expired, is_key_rejected: None });
     }
 
     fn veto(&mut self, why: String, place: Option<u8>, steps: &mut Steps) {

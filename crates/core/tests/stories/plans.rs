@@ -2,9 +2,11 @@
 
 use amalgam_core::Placement;
 use amalgam_wire::{
-    Outcome, Reason, TxnId, Vote,
-    local::{Begin, Cancel, Commit, Notice, Plan, PlannedCall},
+    Answer, Outcome, Reason, STORE_REPLY_PREFIX, TxnId, Vote,
+    local::{Begin, Cancel, Commit, Notice, Plan, PlanKey, PlannedCall, Reply},
+    store::StoreReply,
 };
+use prost::Message;
 
 use crate::stage::{Process, Stage, hears};
 
@@ -91,4 +93,25 @@ fn only_its_owner_ends_a_plan_and_nobody_adds_a_call_to_it() {
     stage.ask(owner, Commit { tag: 2, txn });
     hears!(stage, owner, PlanReport);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+}
+
+#[test]
+fn the_owner_hears_of_expired_results_although_their_store_refuses_only_at_the_commit() {
+    let (mut stage, owner, _) = start();
+    let store = stage.server(8, "plain");
+    let key = PlanKey { host: 8, store: "plain".into(), key: "k".into(), ..PlanKey::default() };
+    let plan = Some(Plan { calls: Vec::new(), key: Some(key) }.into());
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, plan, ..Begin::default() });
+    let txn = proved_id(&mut stage, owner);
+    stage.ask(owner, Commit { tag: 2, txn });
+    let reply = StoreReply { has_expired: Some(true), ..StoreReply::default() }.encode_to_vec();
+    for _ in ["find", "keep"] {
+        let call = hears!(stage, store, Invoke).call;
+        let result = Answer::Reply([STORE_REPLY_PREFIX, &reply].concat().into()).into();
+        stage.ask(store, Reply { call, result, ..Reply::default() });
+    }
+    assert!(hears!(stage, owner, PlanReport).has_expired());
+    stage.kill(store);
+    stage.pass_ms(1000);
+    assert_eq!(stage.finished(owner), Err(Reason::Failure));
 }
