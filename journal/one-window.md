@@ -49,6 +49,13 @@ The last row also passed with 2 places, with 15 ms, with a gentler fall, and wit
 - That an epoch could last as long as transactions are young. On hosts that are far behind that is up to a second, so a rush was seen too late, and three of twenty cycles were broken in time.
 - That the load which a host has been carrying needs places for 200 ms of commits. On a host that is paused most of the time it needs them for four of its own, longer, epochs.
 
+## Where it was slower than the slow start
+An independent check found that two of the slow start's tests had been ported with looser limits. They have their old ones again, which took three changes:
+
+- The slow start began gently, well before a jam. So from a delay of 50 ms the host now takes on no more than it has been carrying.
+- After a jam, a steady delay under 40 ms is a queue again. It had passed for distance, so the window never fell.
+- A fraction of a place falls twice as fast. Without that, 13 began in the 5 s in which the test allows 9.
+
 ## What was not reached
 The aim was a window, a budget and a cap, with few constants. The module has 57 constants for 74, and as many lines as before, since it also took on the retries that wait in line. The locks have five constants more.
 

@@ -1,8 +1,5 @@
 ---
-state: open
-kind: hang
-note: >
-  400 hosts on slow machines jammed altogether, and have not been run since.
+state: fixed
 ---
 # After a slow spell, the backlog of the hottest keys can last for tens of seconds
 
@@ -29,14 +26,15 @@ Bystanders were late too, by up to 4 s in the fifth second, most likely because 
 
 On shared cores the jam did feed itself, [through the retries of hot keys](retries-of-hot-keys-kept-a-jam-up.md). That is fixed, and so is [the wait of a starved host's owners](starved-host-holds-back-its-owners.md).
 
-## What is left
+## The fix
 A key that is wanted 40 times a second, and can be had 50 times, needs 16 s to make up for four. No order of work changes that, but the order decides who waits. Each hot lock now has [a line](../lines.md), in which fresh work passes the backlog.
-With that alone, p99 of fresh work was 135 to 352 ms from 5 to 9 s after the spell, and the test passed.
 
-It fails again since links are paced. The median then stays at 25 to 35 ms for 8 s after the spell, where it had been 12 to 19, and p99 is back under a second only after that. So fresh work alone seems to be too much for the hottest keys.
-Eleven settings of the backlog's pace and share changed nothing, not even giving it no share at all. That the pacing is the cause was not shown: other changes came at the same time. Play it with the pacing off first.
+That passed the test, and then failed it once hot locks got extra packets: entries for all guardians, and watchers. An independent check showed that those were the cause, and not the pacing of links, which we had suspected.
+After a jam most work is a retry, and so counts as contended. Its packets filled the shared cores to just under the lateness at which a host stops spending them. The hottest keys were then held for too long to serve even their fresh work.
+
+So a host spends none while it holds a backlog back, and it does that from half as many refusals. [The figures](../lines.md#extra-packets-beside-a-backlog).
 
 The 400 hosts have not been run again, so we do not know how much of their jam remains.
 
 ## Tests
-`five_seconds_after_a_slow_spell_even_the_hottest_keys_are_prompt_again` is expected to fail. `a_stall_on_a_slow_network_holds_nobody_back_five_seconds_later` passes.
+`five_seconds_after_a_slow_spell_even_the_hottest_keys_are_prompt_again` and `a_stall_on_a_slow_network_holds_nobody_back_five_seconds_later`.

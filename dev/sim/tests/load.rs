@@ -668,9 +668,7 @@ fn five_seconds_after_a_slow_spell_the_retries_of_hot_keys_delay_no_other_work()
     assert!(after < 3 * before, "the median is {after} µs, and was {before}");
 }
 
-// Known issue: journal/bugs/wide-fleet-jams-on-slow-machines.md
 #[test]
-#[should_panic(expected = "the hottest keys still have a backlog")]
 fn five_seconds_after_a_slow_spell_even_the_hottest_keys_are_prompt_again() {
     let [before, after] = around_a_slow_spell(99);
     assert!(before < 500_000, "p99 was {before} µs to begin with");

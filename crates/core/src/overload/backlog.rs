@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 use super::queue::Place;
 
 /// For each commit, so many fresh tries may be turned away before there is a limit, and so many of the backlog may then begin.
-const PER_COMMIT: f64 = 0.1;
+const PER_COMMIT: f64 = 0.05;
 /// While timers are no later than this, the processors have room for the whole backlog.
 const LATENESS_MAX: Duration = Duration::from_micros(250);
 /// About how far those counts look back.
@@ -38,6 +38,10 @@ impl Backlog {
         let may_ask = !is_uninvited || has_budget || !self.has_asked;
         let has_turn = may_ask && self.turns.is_none_or(|it| it >= 1.0);
         has_turn.then(|| self.waiting.pop_first())?.map(|(.., request)| request)
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.turns.is_some()
     }
 
     pub fn note_begin(&mut self, is_uninvited: bool) {

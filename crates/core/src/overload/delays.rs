@@ -2,7 +2,7 @@
 //!
 //! Neither includes a server's own time, a wait for a lock or a disk. So hot keys, slow services and slow disks hold nobody back.
 
-use std::{mem, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
 use super::{
     queue::FRESH,
@@ -63,7 +63,7 @@ impl Calls {
 /// Round trips to the guardians, or [pings](super::pings). They show a full network, or processors that many hosts share.
 ///
 /// A queue delays every packet, so only the least delay of an epoch counts, as in CoDel. Uneven links and starved
-/// hosts have long delays too, so nothing is held back before a *jam*. But a late transaction takes several times
+/// hosts have long delays too, so the usual load is not held back before a *jam*. But a late transaction takes several times
 /// the packets of a prompt one, and so keeps the queue up. After a jam the window therefore shrinks until that has gone.
 #[derive(Default)]
 pub(super) struct RoundTrips {
@@ -77,6 +77,8 @@ pub(super) struct RoundTrips {
     /// The least delay of this epoch, and that of the last one which had any.
     standing: Option<Duration>,
     stood: Duration,
+    /// A round trip of this epoch has been late enough to warn of a jam, and no prompt one has followed.
+    is_rising: bool,
     jammed_until: Time,
     /// In so many of the last epochs, less the others, many peers have answered late.
     lossy_epochs: u32,
@@ -88,10 +90,12 @@ impl RoundTrips {
     pub const EPOCH: Duration = Duration::from_millis(250);
     /// A delay is a jam once it is as long as a request may wait to begin and still be fresh.
     const JAM: Duration = FRESH;
+    /// From half of that on, a queue may be building up, and the host takes on no more than it has been carrying.
+    const WARNING: Duration = Duration::from_millis(50);
     /// After a jam, any longer delay is a queue. With 20 ms, proofs came late, and cost packets that kept the network full.
     const TARGET: Duration = Duration::from_millis(10);
-    /// A delay at which peers seem down is never distance.
-    const DISTANCE_MAX: Duration = Duration::from_secs(1);
+    /// A shorter delay may be a queue that stands steady. A longer one, at which peers seem down, is never distance.
+    const DISTANCE: Range<Duration> = Duration::from_millis(40)..Duration::from_secs(1);
     /// One slow round trip may be a stall or an outage, so it counts for at most so many times the delay before it.
     const RISE_MAX: u32 = 3;
     /// A queue grows or drains as the window changes. A delay that changes by less than this fraction is distance.
@@ -99,6 +103,11 @@ impl RoundTrips {
 
     pub fn is_jammed(&self, now: Time) -> bool {
         now < self.jammed_until
+    }
+
+    /// Whether the latest round trip was late enough to warn of a jam.
+    pub fn is_rising(&self) -> bool {
+        self.is_rising
     }
 
     /// `took` is a round trip that has just ended. The one that is under way counts as soon as it is late.
@@ -115,6 +124,7 @@ impl RoundTrips {
         }
         let base = quickest.min(latest);
         let delay = (latest - base).min(Self::RISE_MAX * self.last_delay);
+        self.is_rising = delay > Self::WARNING || self.is_rising && took.is_none();
         if took.is_some() {
             self.standing = Some(self.standing.map_or(delay, |it| it.min(delay)));
             (self.last_delay, self.latest, self.ended_at) = (latest - base, Duration::ZERO, now);
@@ -132,6 +142,7 @@ impl RoundTrips {
         places: Option<f64>,
         take_answers: impl FnOnce() -> Answers,
     ) -> Shortage {
+        self.is_rising = false;
         let silence = now.since(self.ended_at);
         if silence > USUAL_AFTER {
             self.latest = Duration::ZERO;
@@ -142,7 +153,7 @@ impl RoundTrips {
         let may_be_own = self.is_jammed(now) && places.is_some_and(|it| it > least);
         if now.since(self.base_began) >= USUAL_AFTER
             && !may_be_own
-            && self.base[0].is_some_and(|it| it < Self::DISTANCE_MAX)
+            && self.base[0].is_some_and(|it| it < Self::DISTANCE.end)
         {
             (self.base, self.base_began) = ([None, self.base[0]], now);
         }
@@ -155,7 +166,7 @@ impl RoundTrips {
             return if is_awaited { Shortage::Unknown } else { Shortage::None };
         };
         let change = delay.abs_diff(mem::replace(&mut self.stood, delay));
-        if change <= delay / Self::STEADY_DIVISOR && delay < Self::DISTANCE_MAX {
+        if change <= delay / Self::STEADY_DIVISOR && Self::DISTANCE.contains(&delay) {
             return Shortage::None;
         }
         if delay <= if self.is_jammed(now) { Self::TARGET } else { Self::JAM } {

@@ -328,6 +328,7 @@ impl Admission {
         let was_crowded = std::mem::take(&mut self.was_crowded);
         let of_calls = self.calls.end_epoch(now, self.window.is_nearly_empty(), was_crowded);
         let (hosts, places) = (signals.hosts, self.window.places());
+        let is_busy = signals.is_strained || self.round_trips.is_rising();
         let shortage = match self.round_trips.end_epoch(now, hosts, places, take_answers) {
             // Promise 2 is at stake on a host that is far behind.
             Shortage::None
@@ -335,7 +336,7 @@ impl Admission {
             {
                 Shortage::Severe { factor: 1.0, least: (FEW / 4) as f64 }
             }
-            Shortage::None if signals.is_strained && of_calls == Shortage::None => Shortage::Mild,
+            Shortage::None if is_busy && of_calls == Shortage::None => Shortage::Mild,
             Shortage::None => of_calls,
             of_network => {
                 out.count("full_network_epochs");
@@ -350,6 +351,10 @@ impl Admission {
     /// How long a round trip has taken of late.
     pub fn round_trip(&self) -> Duration {
         self.round_trips.latest
+    }
+
+    pub fn is_backlog_limited(&self) -> bool {
+        self.backlog.is_limited()
     }
 
     pub fn is_network_full(&self, now: Time) -> bool {

@@ -33,6 +33,8 @@ pub(crate) struct Strain {
     due_at: Option<Time>,
     /// Admission has found it so, and has yet to get back to the usual load.
     pub is_network_full: bool,
+    /// Admission holds a backlog back, since that would fill the processors.
+    pub is_backlog_limited: bool,
     /// To the guardians, as last measured.
     pub round_trip: Duration,
 }

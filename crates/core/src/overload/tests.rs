@@ -159,11 +159,34 @@ fn a_queue_that_grows_closes_the_window_at_once_but_one_stall_does_not() {
 }
 
 #[test]
+fn a_queue_that_grows_starts_the_window_before_it_is_a_jam_but_one_stall_does_not() {
+    let cases = [
+        ([30, 80], 0, true),
+        ([1, 30], 80, true),
+        ([1500, 1500], 0, true),
+        ([30, 30], 30, false),
+        ([1, 4000], 0, false),
+        ([4000, 1], 4000, false),
+    ];
+    for (round_trips_ms, awaited_ms, is_on) in cases {
+        let mut host = WideHost::calm();
+        round_trips_ms.into_iter().for_each(|ms| _ = host.step(CALM, Some(ms), None));
+        // The epoch ends with the third of these steps.
+        for _ in 0..3 {
+            let since = Time(host.now.0 + 10_000 - 1000 * awaited_ms);
+            host.step(CALM, None, (awaited_ms > 0).then_some(since));
+        }
+        let has_window = host.admission.window.places().is_some();
+        assert_eq!(has_window, is_on, "{round_trips_ms:?} and {awaited_ms}");
+    }
+}
+
+#[test]
 fn a_short_standing_queue_lowers_the_rate_only_after_a_jam() {
-    for (peak_ms, expected) in [(100, 500..501), (200, 0..50)] {
+    for (peak_ms, expected) in [(100, 500..501), (200, 0..10)] {
         let mut host = WideHost::calm();
         host.begun(2, CALM, Some(peak_ms));
-        let begun: usize = (0..20).map(|it| host.begun(1, CALM, Some(28 + it % 2 * 4))).sum();
+        let begun = host.begun(20, CALM, Some(30));
         assert!(expected.contains(&begun), "{begun} began after {peak_ms} ms");
     }
 }

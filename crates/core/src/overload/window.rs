@@ -117,6 +117,8 @@ impl Window {
             |places: f64| places < few || 2.0 * peak >= places || is_held_by_sleepers;
         self.places = match (shortage, self.places) {
             (Shortage::Severe { factor, least }, _) => {
+                // A fraction falls twice as fast, as it grows.
+                let factor = if used < 1.0 { factor * factor } else { factor };
                 Some(least.max(used * factor.min(1.0 / STEP)))
             }
             (Shortage::Mild, places) => {

@@ -70,8 +70,9 @@ pub(super) fn hurry_if_contended(cx: &mut TxnContext, txn: TxnId) {
 }
 
 /// Whether more packets would free a hot lock sooner. Where cores or the network are full, they slow everything.
+/// After a jam most work is contended, and its packets would take the processor time that the backlog needs.
 pub(super) fn has_packets_to_spare(cx: &TxnContext) -> bool {
-    cx.strain.has_spare_cpu() && !cx.peers.pacing.is_full()
+    cx.strain.has_spare_cpu() && !cx.strain.is_backlog_limited && !cx.peers.pacing.is_full()
 }
 
 fn passes(cx: &TxnContext, marks: Option<u32>) -> bool {
