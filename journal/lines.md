@@ -59,10 +59,26 @@ We had guessed that an invited retry needs no budget, since its lock has room. B
 | while timers are 0.5 ms late, one old retry for ten commits | 15 to 30 | 460 to 3,100 |
 | **the same from 0.25 ms, while over a tenth of the tries are turned away** | 12 to 19 | 135 to 352 |
 
-These runs are from before links were paced. Since then [it takes 8 s](bugs/wide-fleet-jams-on-slow-machines.md).
+These runs are from before hot locks got extra packets. The share is now a twentieth, as the next section says.
 
 The price: on a machine whose timers are always that late, a backlog drains slowly for as long as much fresh work is turned away.
 At first the backlog's own refusals counted too. On real processes on a crowded machine, it then drained at 17 to 23 a second after the load had ended, where the key served 30.
+
+## Extra packets beside a backlog
+With [watchers and entries for all guardians](paced-links.md), the spell's test passed or failed by chance. An independent check switched things off one at a time. A cell is the median and p99 in ms, 5 to 9 s after the spell.
+
+| spell | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| extra packets until timers are 1 ms late | 24; 530 | 23; 2,521 | |
+| that, and no link is ever paced | 27; 5,072 | | |
+| never any extra packets | 14; 419 | | |
+| extra packets until timers are 0.25 ms late | 15; 440 | 15; 177 | |
+| until 1 ms, and the backlog is held from 3% of refusals, to 5% of commits | 21; 428 | | |
+| that, and none while it is held | 16; 204 | 17; 228 | |
+| **the same, with 5% for both** | 16; 197 | | 18; 268 |
+
+So the pacing helps, and the extra packets do the harm. The limit of 0.25 ms would also take them from calm machines with coarse timers, where they pay. The chosen rule takes them only from a host that is turning work away.
+The backlog still ended within 2 s of the load. What the rule costs a busy real machine whose keys stay past their limit was not measured.
 
 ## On real processes
 These are single runs of unoptimized builds, with 0.3.0 beside them on the same four cores of a crowded machine. So only large differences count. Every transaction committed.
@@ -71,6 +87,17 @@ These are single runs of unoptimized builds, with 0.3.0 beside them on the same 
 | --- | --- | --- | --- |
 | 50 a second of a key that serves 30, for 8 s. Both kept it at 27 to 32 meanwhile | 637; 561 | 10.9; 8.2 | 15; 11 |
 | `bench --hosts 6 --rate 100 --hottest-rate 12 --seconds 8 --round-trip-ms 15,50` | 662; 396 | 14.1; 9.9 | 292; 144 |
+
+## How long fresh work may pass
+Owners that ask again as soon as they are served are always fresh, so the backlog kept only its share, and [some gave up](bugs/fresh-work-passed-a-line-for-ever.md). Nobody now passes one who is 15 s older. The longest wait in a test of the lock table:
+
+| owners, and ms for a turn | fair, s | before | the line keeps the rule | newcomers to the queue keep it too |
+| --- | --- | --- | --- | --- |
+| 120, 55 | 6.6 | 31.6 | 22.0 | 18.6 |
+| 120, 125 | 15 | 73.0 | 38.8 | 27.0 |
+| 1,000, 10 | 10 | 49.2 | 29.0 | 22.1 |
+
+The price: fresh work at a key waits its turn once that key's backlog is 15 s old. The backlog of the slow spell lasts for 10 s, so a much shorter time would cost that test.
 
 ## Left to try
 Readers in line could be invited together, since they share a turn. PostgreSQL's own locks have no lines, since their queues are not ours to watch.

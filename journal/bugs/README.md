@@ -44,7 +44,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
 |  | [Wiping a survivor just after `fleet reopen` can stall the group](survivor-wiped-in-the-next-epoch.md) | open |
 |  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | open |
-|  | [After a slow spell, the backlog of the hottest keys can last for tens of seconds](wide-fleet-jams-on-slow-machines.md) | open |
 |  | [400 daemons that share four cores need 10 to 19 s to open after a reboot of all](wide-reboot-on-few-cores.md) | open |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | open |
 |  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | bound |
@@ -277,6 +276,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A newly named service that has never opened can stay closed if a standby is listed ahead of its first host](founder-and-standby-refuse-each-other.md) | fixed |
 |  | [The group of an added host never opens if its guardians heard the founder too early](founder-is-asked-only-once.md) | fixed |
 | S8 | [A request took 700 MiB to decode before anybody had judged it](frames-decoded-first.md) | fixed |
+|  | [At a key with a steady crowd, the oldest in line could wait five times as long as is fair](fresh-work-passed-a-line-for-ever.md) | fixed |
 | G6 | [A replaced host whose clock had stood still answered from before an acknowledged commit](frozen-clock.md) | fixed |
 |  | [A daemon exited when its log was on a full btrfs](full-copy-on-write-disk.md) | fixed |
 |  | [A full disk could be cleaned without end](full-disk-cleaned-in-vain.md) | fixed |
@@ -1140,6 +1140,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A ward that had made way deposed every successor, and one slow disk could make it give way](ward-that-made-way-deposes-every-successor.md) | fixed |
 |  | [A host that was rebuilding its log could stay closed for ever](ward-with-a-gap-never-led.md) | fixed |
 | H8 | [One transaction with very many calls stopped its callee's daemon](wide-calls.md) | fixed |
+|  | [After a slow spell, the backlog of the hottest keys can last for tens of seconds](wide-fleet-jams-on-slow-machines.md) | fixed |
 | H8 | [Two transactions that waited for thousands of keys stopped their host's daemon](wide-waits.md) | fixed |
 |  | [A survivor that was wiped during an interrupted reopening stalled its group until the last resort](wiped-survivor-stalls-its-group.md) | fixed |
 |  | [An idle log was not trimmed if work had come just after its last trim](work-after-a-trim.md) | fixed |

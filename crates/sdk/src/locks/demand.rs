@@ -59,6 +59,8 @@ pub(super) struct Ahead {
     pub has_backlog: bool,
     /// Fresh work waits in the lock's line.
     pub has_line: bool,
+    /// So does one who is too old to be passed.
+    pub has_overdue: bool,
 }
 
 #[derive(Debug, Default)]
@@ -132,7 +134,7 @@ impl Demand {
 
     /// For a newcomer that would have to wait.
     pub fn turns_away(&mut self, now: Duration, key: &[u8], ahead: Ahead, marks: Marks) -> bool {
-        let Ahead { turns, has_backlog, has_line } = ahead;
+        let Ahead { turns, has_backlog, has_line, has_overdue } = ahead;
         let can_yield = marks.contains(Marks::CAN_YIELD);
         let mut key = self.keys.get_mut(&FxBuildHasher.hash_one(key));
         key.iter_mut().for_each(|key| key.note_time(now));
@@ -147,7 +149,7 @@ impl Demand {
             Some(key) => key.turns_away(now, turns, marks, now < self.spreads_until),
             None => (can_yield || planted!("convoy-is-turned-away")) && turns >= CAP_MIN,
         };
-        is_refused || can_yield && has_line && turns >= room
+        is_refused || can_yield && (has_overdue || has_line && turns >= room)
     }
 }
 

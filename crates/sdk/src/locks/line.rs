@@ -6,7 +6,7 @@
 //!
 //! The oldest is invited first. But a key that is near its limit needs long to work off a backlog, and all who want
 //! it would be as late meanwhile. So those who have only just come go ahead of the backlog, which gets
-//! the turns that they leave, and a share in any case.
+//! the turns that they leave, and a share in any case. That ends before the oldest would give up.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -23,6 +23,8 @@ use super::Rank;
 const FRESH: Duration = Duration::from_millis(500);
 /// The backlog gets at least one turn in so many. That leaves enough for the fresh work of a key that is not past its limit.
 const BACKLOG_ONE_IN: usize = 4;
+/// Nobody who must wait passes one who is this much older. It is half of the time for which `transact` keeps trying.
+const OVERDUE_US: u64 = 15_000_000;
 /// An invited retry is expected for this long. Its owner may have given up, or it may not want this key again.
 const LAPSE: Duration = Duration::from_millis(100);
 /// At most so many more are on their way than the queue has room for.
@@ -80,6 +82,11 @@ impl Lines {
     pub fn has_older(&self, key: &[u8], age: u64) -> bool {
         let oldest = self.lines.get(key).and_then(|it| it.waiting.keys().next());
         oldest.is_some_and(|oldest| oldest.0 < age)
+    }
+
+    /// Whether somebody waits in this lock's line whom a transaction of this age must not pass.
+    pub fn has_overdue(&self, key: &[u8], age: u64) -> bool {
+        self.has_older(key, age.saturating_sub(OVERDUE_US))
     }
 
     /// Gives a place to a try that is turned away. False if there is none.
@@ -155,7 +162,8 @@ impl Line {
         let who = if has_backlog && self.passed >= BACKLOG_ONE_IN && turns <= room {
             oldest
         } else if turns + self.invited.len().saturating_sub(self.ahead) < room {
-            let mut fresh = std::iter::from_fn(|| self.fresh.pop_front()).map(|it| it.1);
+            let may_pass = |it: &mut (_, Who)| it.1.0.saturating_sub(oldest.0) < OVERDUE_US;
+            let mut fresh = std::iter::from_fn(|| self.fresh.pop_front_if(may_pass)).map(|it| it.1);
             fresh.find(|it| self.waiting.contains_key(it)).unwrap_or(oldest)
         } else {
             return None;

@@ -99,7 +99,12 @@ impl OwnWaits {
         self.demand.note_request(now, marks);
         let Some(crowd) = self.crowds.get(key) else { return false };
         // The reports of these waits do not say that a queue was full, so no host would hold work back.
-        let ahead = Ahead { turns: crowd.writers, has_backlog: crowd.backlog > 0, has_line: false };
+        let ahead = Ahead {
+            turns: crowd.writers,
+            has_backlog: crowd.backlog > 0,
+            has_line: false,
+            has_overdue: false,
+        };
         self.demand.turns_away(now, key, ahead, marks - Marks::PACED)
     }
 

@@ -132,7 +132,9 @@ impl LockTable {
         if marks.contains(Marks::CAN_YIELD) && self.lines.has_older(key, rank.age) {
             marks.remove(Marks::BACKLOG);
         }
-        if !self.turns_away(now, txn, key, mode, marks) {
+        let has_overdue = self.lines.has_overdue(key, rank.age);
+        let ahead = self.ahead_of(now, txn, key, mode, marks)?;
+        if !self.demand.turns_away(now, key, Ahead { has_overdue, ..ahead }, marks) {
             None
         } else if marks.contains(Marks::CAN_YIELD) && self.lines.join(now, key, txn, rank) {
             Some(Abort::in_line())
@@ -151,21 +153,33 @@ impl LockTable {
         mode: Mode,
         marks: Marks,
     ) -> bool {
+        let ahead = self.ahead_of(now, txn, key, mode, marks);
+        ahead.is_some_and(|ahead| self.demand.turns_away(now, key, ahead, marks))
+    }
+
+    /// Notes a request, and says who is ahead of it. `None` unless it is a newcomer that would have to wait.
+    fn ahead_of(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        key: &Bytes,
+        mode: Mode,
+        marks: Marks,
+    ) -> Option<Ahead> {
         let lock = self.locks.get(key);
         let is_queued = || self.parties.get(&txn).is_some_and(|it| it.claims.contains_key(key));
         if lock.is_some_and(|lock| lock.held_by(txn).is_some() || is_queued()) {
-            return false;
+            return None;
         }
         self.demand.note_request(now, marks);
-        let Some(lock) = lock else { return false };
-        let may_spread = self.demand.may_spread(now);
-        let Some(turns) = lock.turns_before(mode) else { return false };
-        let ahead = Ahead {
+        let (lock, may_spread) = (lock?, self.demand.may_spread(now));
+        let turns = lock.turns_before(mode)?;
+        Some(Ahead {
             turns: if may_spread { lock.weigh(turns, mode) } else { turns },
             has_backlog: lock.has_backlog(),
             has_line: self.lines.has_fresh(key),
-        };
-        self.demand.turns_away(now, key, ahead, marks)
+            has_overdue: false,
+        })
     }
 
     /// Takes a lock only if that needs no wait.

@@ -127,3 +127,37 @@ fn a_try_that_cannot_yield_gets_no_place_in_line() {
     });
     assert_eq!(refusals.map(|it| it.is_in_line()).max(), Some(false));
 }
+
+/// Each owner asks again as soon as it is served. So fresh work never ends, and could take most turns for ever.
+#[test]
+fn in_a_steady_crowd_nobody_waits_fifteen_seconds_longer_than_is_fair() {
+    for (owners, turn_ms) in [(120, 55), (120, 125), (1000, 10), (300, 30)] {
+        let (mut table, mut inside, mut longest) = (LockTable::new(), Vec::new(), Duration::ZERO);
+        // Those who ask in the next turn, by their ages.
+        let mut asking = Vec::from_iter((0..owners).map(|who| (who, FRESH)));
+        for now in (1..100_000 / turn_ms).map(|turn| ms(turn * turn_ms)) {
+            let waited = |who| now - Duration::from_micros(who);
+            for (who, mut marks) in std::mem::take(&mut asking) {
+                marks.set(Marks::BACKLOG, waited(who) >= ms(1000));
+                let rank = Rank { age: who, marks: marks | Marks::CAN_YIELD };
+                if table.refusal(now, txn(who), rank, &KEY, Exclusive).is_none() {
+                    _ = table.acquire(now, txn(who), rank, KEY, Exclusive);
+                    inside.push(who);
+                }
+            }
+            let holder = inside.extract_if(.., |it| table.holds(txn(*it), &KEY, Exclusive)).next();
+            if let Some(who) = holder {
+                release(&mut table, who);
+                longest = longest.max(waited(who));
+                asking.push((now.as_micros() as u64, FRESH));
+            }
+            while let Some(request) = table.poll_detector(now) {
+                if let Some(to_detector::Kind::Invite(invite)) = request.kind {
+                    asking.extend(invite.txns.iter().map(|it| (it.sequence, Marks::INVITED)));
+                }
+            }
+        }
+        let fair = ms(owners * turn_ms);
+        assert!(longest < ms(15_000) + fair, "one waited for {longest:?}, where {fair:?} is fair");
+    }
+}
