@@ -515,7 +515,6 @@ fn an_old_copy_that_was_comparing_its_log_stops_as_replaced_although_its_group_h
     [8, 9].into_iter().for_each(|host| stage.restart(host));
     stage.heal();
     stage.supplant(0, |stage| {
-        commit(stage, &[0, 4]);
         let now = stage.now;
         stage.host(0).move_guardian(now, 0, 3, Some(5)).unwrap();
         stage.pass_ms(500);
