@@ -14,6 +14,7 @@
 //!    serve until an operator accepts the loss.
 //!
 //! Ledgers hold only committed batches, so no fault that the replicas survive leads to a refusal.
+//! A watcher may learn of a commit before the root does. So a watermark that a host has given out in advance shows no loss.
 //! Accepting a loss, and the last resort, begin a new *generation* of the log. Watermarks of earlier
 //! generations are not checked.
 
@@ -211,6 +212,7 @@ impl Comparison {
         !planted!("no-comparison")
             && self.generation <= Some(mark.generation)
             && replicas.own_ledger().watermarks().lacks(mark)
+            && !replicas.has_announced(mark)
     }
 
     fn note_loss(&mut self, loss: Loss, replicas: &mut Replicas) {

@@ -4,12 +4,12 @@
 use amalgam_core::Input;
 use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
-    peer::{Message, Stored},
+    peer::{Message, Pong, Stored},
     replica::Body,
 };
 
 use crate::{
-    stage::{Process, Stage, replicas},
+    stage::{Process, Stage, hears, replicas},
     without_proofs::set_word,
 };
 
@@ -217,5 +217,30 @@ fn a_watcher_logs_that_it_has_seen_the_batch_of_the_decision() {
         let seen =
             plot.stage.host(8).replicas().own_ledger().watermarks().seen().of(0).last().copied();
         assert_eq!(seen, end);
+    }
+}
+
+/// A host shows another what it has seen of it in its first message, and again on each new link.
+#[test]
+fn a_root_goes_on_serving_when_a_watcher_shows_it_a_commit_that_it_has_yet_to_count() {
+    for Plot { mut stage, owner, store, txn } in plots() {
+        let (bystander, local) = (stage.owner(0), stage.server(0, "local"));
+        let other = stage.work(bystander, &[local], Vote::Recoverable);
+        stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
+        stage.commit(owner, txn);
+        assert!(stage.ended(store));
+
+        stage.input(8, Input::LinkLost(0));
+        stage.input(8, Input::Message(0, Pong::default().into()));
+        let caller = stage.owner(8);
+        let third = stage.begin(caller);
+        stage.send_call(caller, None, third, local);
+        assert!(stage.status(0).open);
+        hears!(stage, local, Invoke);
+
+        stage.deliver_lost();
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        stage.commit(bystander, other);
+        assert_eq!(stage.finished(bystander), Ok(Outcome::Committed));
     }
 }

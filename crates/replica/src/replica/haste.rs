@@ -7,6 +7,7 @@
 use amalgam_wire::{
     HostId, TxnId,
     peer::Deciding,
+    record::Watermark,
     replica::{BatchId, Point},
 };
 
@@ -36,6 +37,8 @@ pub struct Urgent {
     /// The number of the last, and its haste.
     last: (u64, Haste),
     commits: Vec<Watched>,
+    /// The last watermark that watchers were given in advance.
+    announced: Option<Watermark>,
 }
 
 /// A decision, and one host that watches it.
@@ -71,6 +74,13 @@ impl Urgent {
         watchers
     }
 
+    /// Whether a watcher may have seen this watermark before the ledger has reached it.
+    pub fn has_announced(&self, mark: &Watermark) -> bool {
+        self.announced.is_some_and(|last| {
+            mark.batches <= last.batches && Watermark { batches: last.batches, ..*mark } == last
+        })
+    }
+
     /// This batch is now that entry. Its watchers get the commits in advance, and this replica's word once it can give it.
     pub fn announce(&mut self, batch: BatchId, entry: Point, group: &mut Group, turn: &mut Turn) {
         let count = self.commits.partition_point(|it| it.batch <= batch.number);
@@ -79,6 +89,7 @@ impl Urgent {
         }
         let (commits, mut told) = (self.commits.drain(..count), Vec::new());
         let Some(watermark) = group.watermark_after(batch) else { return };
+        self.announced = Some(watermark);
         for Watched { watcher, txn, ballots, .. } in commits {
             let word = group.word_on(entry);
             let deciding = Deciding { txn, ballots, word, watermark, news: None };

@@ -3,7 +3,10 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{HostId, Lsn, TxnId, record::Record};
+use amalgam_wire::{
+    HostId, Lsn, TxnId,
+    record::{Record, Watermark},
+};
 
 use super::{Event, Haste, OWN, Replicas, Standing, Ticket, WARD, disk::Reader};
 use crate::{Outbox, Time, ledger::Ledger};
@@ -100,6 +103,11 @@ impl Replicas {
     /// The last record is the decision to commit these ballots. Has the replicas tell `watcher` when they have stored it.
     pub fn watch(&mut self, watcher: HostId, txn: TxnId, ballots: &[u32]) {
         self.writer.watch(watcher, txn, ballots);
+    }
+
+    /// Whether this run has given watchers this watermark in advance, or a later one.
+    pub fn has_announced(&self, mark: &Watermark) -> bool {
+        self.writer.has_announced(mark)
     }
 
     /// A proof is late: sends to the guardians that rest too, and forces.

@@ -14,7 +14,7 @@ use std::{
 use amalgam_wire::{
     HostId, TxnId,
     peer::Proof,
-    record::{Data, Ended, Pledge, Record, RecordFrame},
+    record::{Data, Ended, Pledge, Record, RecordFrame, Watermark},
     replica::{Batch, BatchId},
 };
 use bytes::Bytes;
@@ -150,6 +150,10 @@ impl Writer {
 
     pub fn watch(&mut self, watcher: HostId, txn: TxnId, ballots: &[u32]) {
         self.urgent.watch(self.last_batch(), watcher, txn, ballots);
+    }
+
+    pub fn has_announced(&self, mark: &Watermark) -> bool {
+        self.urgent.has_announced(mark)
     }
 
     pub fn last_ticket(&self) -> Ticket {
