@@ -1139,6 +1139,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A ward that had been set back could copy the false branch at the gate, and never open](ward-copied-the-false-branch.md) | fixed |
 |  | [A ward that had made way deposed every successor, and one slow disk could make it give way](ward-that-made-way-deposes-every-successor.md) | fixed |
 |  | [A host that was rebuilding its log could stay closed for ever](ward-with-a-gap-never-led.md) | fixed |
+|  | [A watcher's watermark makes a healthy birth host stop serving, and abort its transactions](watcher-stops-a-healthy-root.md) | fixed |
 | H8 | [One transaction with very many calls stopped its callee's daemon](wide-calls.md) | fixed |
 |  | [After a slow spell, the backlog of the hottest keys can last for tens of seconds](wide-fleet-jams-on-slow-machines.md) | fixed |
 | H8 | [Two transactions that waited for thousands of keys stopped their host's daemon](wide-waits.md) | fixed |

@@ -130,6 +130,27 @@ fn a_commit_that_one_store_has_not_heard_of_is_restored_at_both() {
 }
 
 #[test]
+fn a_commit_that_only_a_watcher_has_learnt_is_restored_at_both_stores_or_at_neither() {
+    for (cuts_first, commits) in [(None, 2), (Some(0), 1)] {
+        let (mut stage, owner, stores) = cluster();
+        stage.contended.push(stores[0]);
+        let txn = stage.work(owner, &stores, Vote::Recoverable);
+        order_all(&mut stage, &ALL, arm(&ALL));
+        order_all(&mut stage, cuts_first.as_slice(), Take {});
+        stage.lose(|_, to, _| to == 0);
+        stage.commit(owner, txn);
+        assert!(stage.ended(stores[0]));
+        order_all(&mut stage, &[1], Take {});
+        assert_eq!(stage.next(stores[1]), None);
+
+        stage.deliver_lost();
+        let cut = finish(&mut stage);
+        assert_eq!(restored_commits(&mut stage, &cut), [commits; 2]);
+        assert_eq!(cut.inconsistency(), None);
+    }
+}
+
+#[test]
 fn a_transaction_that_commits_only_after_the_cut_is_aborted_by_a_restore() {
     let (mut stage, owner, stores) = cluster();
     let txn = stage.work(owner, &stores, Vote::Recoverable);

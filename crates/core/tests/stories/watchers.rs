@@ -3,7 +3,7 @@
 
 use amalgam_core::Input;
 use amalgam_wire::{
-    HostId, Outcome, TxnId, Vote,
+    HostId, Outcome, Style, TxnId, Vote,
     peer::{Message, Pong, Stored},
     replica::Body,
 };
@@ -242,5 +242,23 @@ fn a_root_goes_on_serving_when_a_watcher_shows_it_a_commit_that_it_has_yet_to_co
         assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
         stage.commit(bystander, other);
         assert_eq!(stage.finished(bystander), Ok(Outcome::Committed));
+    }
+}
+
+#[test]
+fn a_watcher_that_loses_power_before_the_root_knows_waits_for_its_redo() {
+    for Plot { mut stage, owner, store, txn } in plots() {
+        stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
+        stage.commit(owner, txn);
+        assert!(stage.ended(store));
+
+        stage.lose_power(8..8 + replicas());
+        stage.pass_ms(20);
+        let store = stage.start(8, "store", Style::TwoPhase);
+        assert_eq!(stage.attached(store), None);
+        stage.heal();
+        stage.pass_ms(2000);
+        assert_eq!(stage.attached(store), Some(Vec::new()));
+        assert_eq!(stage.scan(store), [false]);
     }
 }
