@@ -14,7 +14,7 @@ So what helps is whatever makes the code and its memory smaller in the caches. I
 `scripts/release` builds with counters, runs five small clusters, and builds again. [The benchmarks](../docs/benchmarks.md) have what it gains.
 
 - **No profile is checked in.** Its names hold the crates' hashes, so it would go stale without a sign.
-- **The processes are killed,** and a killed process writes no profile. We could have taught every service and the local cluster to exit. LLVM's continuous mode keeps the counters in a mapped file instead, and needs no code. It gives up the profile of indirect calls.
+- **The processes are killed,** and a killed process writes no profile. We could have taught every service and the local cluster to exit. LLVM's continuous mode keeps the counters in a mapped file instead, and needs no code. It gives up the profile of indirect calls, which must be turned off by name: otherwise every file counts as truncated.
 - **Both builds have the same settings.** Cargo hashes the profile and the features into every symbol, so a quicker first build would match nothing. For the same reason the package no longer leaves out the lab's feature.
 - **The training is not what we publish:** ten hosts of seven services, with bursts, chains, counters, large values and a kill.
 
