@@ -28,6 +28,8 @@ Wrong guesses on the way, each shown by a test that already existed:
 | Garbage may also stand in for entries that are not applied | Their records can be copied at any moment, and not only by a save. One seed of 30 stayed full. They always have real spares now, and 90 seeds pass |
 | A copy that has arrived can wait in memory for its spares | It was then adopted outside the checks that a message passes, and the fuzzer broke an invariant. Now a part is dropped, and asked for again, until the spares are there |
 | The cleaner can always wait for spares | Promises do not wait. A flood of them on a slow disk kept the spares behind, and the log grew to 310 segments where 100 are allowed. It does not wait once the frames have outrun the files |
+| A save's spares can be made as soon as it is planned | A trickle of writes keeps a large save planned nearly all the time. `Rest` found logs too large in seeds 2199953320873 and 1099521673000. They are now made 100 ms before the save is due. With a lead of a second, the first seed could still fail |
+| They can always wait until the save is nearly due | A log that was written hard had filled its disk of 70 segments by then. A log that has grown by four segments makes them at once. Two and six also pass that test, and eight did not |
 | Spares that nobody wants can go after a delay | A ledger that had shrunk kept 20 files for too long. They also go whenever released files do |
 
 One expected failure was not about checkpoints at all. Its disk of 14 segments had room for both of them, but the cleaner left less than a segment of garbage alone. A disk that takes no entries now cleans for any gain.

@@ -253,6 +253,29 @@ fn rest(world: &mut World, host: u32, duration: Duration) {
     }
 }
 
+#[test]
+fn a_large_save_gets_its_spares_only_when_it_is_near_or_the_host_stops() {
+    let mut world = with_a_long_ledger(8);
+    rest(&mut world, 3, ms(30_000));
+    let files =
+        |world: &World| world.process(3).storage.used_bytes() / u64::from(SHORT_SEGMENT_BYTES);
+    let saves = |world: &World| {
+        world.process(3).out.counters().find(|&(name, _)| name == "saves").map(|(_, count)| count)
+    };
+    let (files_before, saves_before) = (files(&world), saves(&world));
+    world.force_record(record("busy", 0));
+    rest(&mut world, 3, ms(2000));
+    assert!(files(&world) <= files_before + 2, "{} files, after {files_before}", files(&world));
+    assert_eq!(saves(&world), saves_before);
+
+    let has_stopped = (0..2000).any(|_| {
+        world.pass(ms(1));
+        let now = world.now;
+        world.turn(world.runs[3], |it, _| it.replicas.come_to_rest(now, &mut it.out))
+    });
+    assert!(has_stopped && saves(&world) > saves_before);
+}
+
 /// Host 3 takes 300 records with each of these limits, in segments, and rests for 30 s after each time. Returns how
 /// many files it then has, none of which may be a surplus spare.
 fn files_at_rest(limits: &[Option<u64>]) -> u64 {

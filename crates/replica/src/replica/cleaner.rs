@@ -39,6 +39,12 @@ const GROWTH_PER_SAVE: u64 = 4;
 /// The least time from a write to the save that covers it.
 const SAVE_DELAY: Duration = Duration::from_secs(1);
 
+/// A large save is planned long ahead, but its spares are made so long before it is due.
+const SPARES_LEAD: Duration = Duration::from_millis(100);
+
+/// A log that has grown by this much since the save was planned makes them at once: it may soon fill its disk.
+const BUSY_SEGMENTS: u64 = 4;
+
 /// Large ledgers are saved less often, so that saves write at most 250 kB a second.
 const SAVE_MICROS_PER_BYTE: u64 = 4;
 
@@ -72,6 +78,26 @@ struct NextSave {
     rides_at: Time,
     /// By then the log has been idle for long enough.
     alone_at: Time,
+    /// When its spares are to be made, unless they have been asked for. Until then they would only enlarge the log.
+    spares_at: Option<Time>,
+    /// The segment that was being written when it was planned.
+    planned_in: u64,
+}
+
+impl NextSave {
+    fn plan(groups: &[Group], turn: &Turn) -> Self {
+        let bytes = saved_bytes(groups, turn);
+        let segments = bytes / turn.disk.limits.frame_bytes as u64;
+        let micros = bytes.saturating_mul(SAVE_MICROS_PER_BYTE);
+        let micros = micros.max(segments.saturating_mul(SAVE_MICROS_PER_SEGMENT));
+        Self::after(Duration::from_micros(micros).max(SAVE_DELAY), turn)
+    }
+
+    fn after(delay: Duration, turn: &Turn) -> Self {
+        let (at, planned_in) = (turn.now + delay, *turn.disk.log.segments().end());
+        let spares_at = (delay > SAVE_DELAY).then(|| turn.now + (delay - SPARES_LEAD));
+        Self { rides_at: at, alone_at: at, spares_at, planned_in }
+    }
 }
 
 /// Cleaning all of the log, a segment at a time, since the disk is full. Only that shows how much of
@@ -157,6 +183,10 @@ impl Cleaner {
     }
 
     pub fn flush(&mut self, groups: &mut [Group], turn: &mut Turn) {
+        if let Some(save) = &mut self.next_save {
+            let is_growing = *turn.disk.log.segments().end() >= save.planned_in + BUSY_SEGMENTS;
+            save.spares_at.take_if(|at| *at <= turn.now || is_growing);
+        }
         self.set_reserve(groups, turn);
         // Nobody sends records to a learner unasked, or ever to a copy that is set aside.
         let is_whole = |group: &Group| group.is_learner() || !group.needs_holes();
@@ -210,7 +240,8 @@ impl Cleaner {
 
     pub fn set_reserve(&self, groups: &[Group], turn: &mut Turn) {
         let bytes = reserve(saved_from(groups), groups, turn);
-        let for_save = self.next_save.map_or(0, |_| room_for_a_save(groups, turn));
+        let is_near = self.next_save.is_some_and(|it| it.spares_at.is_none());
+        let for_save = if is_near { room_for_a_save(groups, turn) } else { 0 };
         turn.disk.set_reserve(bytes, for_save);
     }
 
@@ -218,17 +249,24 @@ impl Cleaner {
         self.pass.is_some()
     }
 
-    /// Saves at once, if there is anything to save.
-    pub fn save_now(&mut self, groups: &mut [Group], turn: &mut Turn) {
+    /// Saves at once, if there is anything to save. False while the spares for that are being made.
+    pub fn save_now(&mut self, groups: &mut [Group], turn: &mut Turn) -> bool {
         self.plan_save(groups, turn);
         if self.next_save.is_some() {
             self.save(groups, turn);
         }
+        if self.next_save.is_none() {
+            return true;
+        }
+        self.set_reserve(groups, turn);
+        let more = room_for_a_save(groups, turn).saturating_sub(turn.disk.reserved_for_save);
+        !turn.disk.awaits_spares_for(more as usize)
     }
 
-    /// When an idle log is to be saved or trimmed.
+    /// When an idle log is to make the spares for a save, or be saved or trimmed.
     pub fn look_at(&self) -> Option<Time> {
-        self.next_save.map(|it| it.alone_at).or(self.trim_due.map(|(at, _)| at))
+        let save_at = self.next_save.map(|it| it.spares_at.unwrap_or(it.alone_at));
+        save_at.or(self.trim_due.map(|(at, _)| at))
     }
 
     /// True if anything has been written since the last call.
@@ -236,16 +274,9 @@ impl Cleaner {
         let has_written = turn.disk.take_news() && self.restart_segments.is_some();
         if has_written {
             self.trim_due = None;
-            let first = || {
-                let bytes = saved_bytes(groups, turn);
-                let segments = bytes / turn.disk.limits.frame_bytes as u64;
-                let micros = bytes.saturating_mul(SAVE_MICROS_PER_BYTE);
-                let micros = micros.max(segments.saturating_mul(SAVE_MICROS_PER_SEGMENT));
-                turn.now + Duration::from_micros(micros).max(SAVE_DELAY)
-            };
-            let rides_at = self.next_save.map_or_else(first, |it| it.rides_at);
-            let alone_at = rides_at.max(turn.now + SAVE_DELAY);
-            (self.next_save, self.rests_with) = (Some(NextSave { rides_at, alone_at }), None);
+            let save = self.next_save.unwrap_or_else(|| NextSave::plan(groups, turn));
+            let alone_at = save.rides_at.max(turn.now + SAVE_DELAY);
+            (self.next_save, self.rests_with) = (Some(NextSave { alone_at, ..save }), None);
         }
         has_written
     }
@@ -255,8 +286,7 @@ impl Cleaner {
         if disk.log.is_short_of_space() || disk.is_overloaded() || !has_room_to_save(groups, turn) {
             // The reserve must still grow with the ledgers.
             groups.iter_mut().for_each(|group| group.store.measure_ledger());
-            let later = turn.now + SAVE_DELAY;
-            self.next_save = Some(NextSave { rides_at: later, alone_at: later });
+            self.next_save = Some(NextSave::after(SAVE_DELAY, turn));
             return;
         }
         let is_busy = self.pass.is_some() || turn.disk.log.is_reading_back();

@@ -440,10 +440,10 @@ impl Replicas {
     /// Before a stop, in place of [`Self::flush`]: saves, and has a label name the log's end. True once
     /// that is done.
     pub fn come_to_rest(&mut self, now: Time, out: &mut Outbox) -> bool {
-        self.cleaner.save_now(&mut self.groups, &mut self.shared.turn(now, out));
+        let is_saved = self.cleaner.save_now(&mut self.groups, &mut self.shared.turn(now, out));
         let is_at_rest = self.shared.disk.log.hurry_to_rest();
         self.shared.disk.flush(now, out);
-        is_at_rest
+        is_saved && is_at_rest
     }
 
     /// When [`Self::flush`] must be called at the latest, for work that is under way.
