@@ -31,7 +31,7 @@ Each "cannot" that has a bug's file is also a known issue.
 | N20 | Five replicas need four | [Cannot](bugs/three-of-five-replicas-wait.md) |
 | N21 | When the 5 s begin | [Cannot](#times) begin earlier |
 | N22 | The times assume quick hosts | [Cannot](#times). A server that outruns the disks is [open](bugs/decision-waits-behind-a-servers-records.md) |
-| N23 | Late decisions under load | Open, [after a power loss](bugs/late-locks-after-a-blackout-of-six.md), [in a wide fleet](bugs/wide-fleet-jams-on-slow-machines.md) and beside a hung disk |
+| N23 | Late decisions under load | Open, [after a power loss](bugs/late-locks-after-a-blackout-of-six.md) and beside a hung disk |
 | N24 | A store is prepared from its first reply | [Open](bugs/locks-outlast-their-birth-group.md), and the price of [one force](one-force.md) |
 | N25 | One dead group closes all stores | [Open](bugs/one-dead-group-closes-all-stores.md), and the same price |
 | N26 | Cycles need servers that answer in time | [Cannot](#times) |
@@ -41,7 +41,7 @@ Each "cannot" that has a bug's file is also a known issue.
 | N30 | Waits that nobody reports | [Cannot](bugs/unreported-wait-hides-a-cycle.md) |
 | N31 | A victim's cycle may have broken since | Kept: the brief asks that a real cycle *contained* it. More [cannot](#a-cycle-that-has-just-broken) be had |
 | N32 | Aborts without a cycle | Kept in that none is called a deadlock. The aborts are open, at hot keys and [on silent hosts](bugs/full-network-makes-a-host-count-as-down.md) |
-| N33 | 400 hosts miss their aim | [Open](bugs/wide-fleet-jams-on-slow-machines.md). Faults at that size are still untried |
+| N33 | 400 hosts miss their aim | Open. [The jam](bugs/wide-fleet-jams-on-slow-machines.md) is fixed in the simulator, but they have not run again, and faults at that size are untried |
 | N34 | A host knows more than its neighbours in the tree | [By design](#beyond-the-tree) |
 | N35 | One host gathers waits | By design, and only as a fallback. [A sweep](sweeps.md) broke knots of 20,000 waits within 0.5 s of simulated time. For late ones, see N28 |
 

@@ -95,7 +95,7 @@ One of the audit's scenarios was given the word by mistake, although it reverts 
 An independent check then recorded 60,561 tries and 19,237 commits in 131 rounds of faults on real processes: with the word, without it, while it was switched, through an upgrade from 0.3.0, and with three replicas and one.
 Nothing was lost, mixed or stale, and no victim was false. It met [a known needless veto](bugs/late-joining-call-clashes-with-an-earlier-one.md) with and without the word.
 It also killed a voter right after 40 commits, and then removed their birth host, replaced or wiped the voter, restored a backup, or rescued the fleet. All 40 came back each time.
-**Its machine was too busy to judge time.** Five of the audit's scenarios without proofs broke rules about time, one did not end, and one had too little work. In the two that were traced, the driver ran seconds late. They need a run on idle cores.
+**Its machine was too busy to judge time.** Five of the audit's scenarios without proofs broke rules about time, one did not end, and one had too little work. In the two that were traced, the driver ran seconds late. The first six ran once more, unchanged, at a third of that load, and passed. The last has too little work with proofs too. All still need a run on idle cores.
 
 ## What we got wrong
 - **That a replaced machine which wakes would show at once in the simulator.** The first 1,900 seeds were clean, since it usually hears of its successor before it answers. A later one showed its own owner a stale value. That is the word's bound, and the judge now excuses just that.

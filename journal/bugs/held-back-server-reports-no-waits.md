@@ -1,6 +1,6 @@
 ---
 state: open
-kind: delay
+kind: hang
 note: >
   It takes over a segment of records that its host's disks have yet to write, as when most of them hang. The cycle is broken once they write again.
 ---
