@@ -150,6 +150,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A client replaces the saved result of another's idempotency key](client-erases-anothers-saved-result.md) | fixed |
 |  | [A client could write lines of its own into the daemon's log](client-forges-lines-for-the-operator.md) | fixed |
 |  | [Any client can read and delete a store's events](client-reads-and-deletes-events.md) | fixed |
+|  | [A transaction from a host whose clock was ahead was turned away from an empty queue](clock-ahead-turned-away-from-an-empty-queue.md) | fixed |
 |  | [A host whose calendar began again in 1970 refused every peer](clock-in-1970-refused-all-peers.md) | fixed |
 |  | [A jump of the store's clock lets an idempotent request run twice](clock-jump-repeats-an-order.md) | fixed |
 |  | [A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost](clone-with-the-same-machine-id.md) | fixed |

@@ -12,9 +12,7 @@ Found by an independent check.
 Fresh work passes the backlog of a lock's [line](../lines.md), however old that is. An owner that asks again as soon as it is served is always fresh. So a few owners took four turns in five, and all others shared the fifth.
 
 ## The fix
-Nobody who must wait behind others passes one in line who is 15 s older. That is half of the time for which `transact` keeps trying.
-
-The first form of this rule also refused a lock's only waiter. The simulator's judge of reasons caught that in ten tests, as with seed 37383395344428. The rule now applies only while somebody is in the queue.
+Nobody who must wait passes one in line who is 15 s older. That is half of the time for which `transact` keeps trying.
 
 ## Tests
 `in_a_steady_crowd_nobody_waits_fifteen_seconds_longer_than_is_fair`.

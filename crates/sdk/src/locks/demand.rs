@@ -149,8 +149,7 @@ impl Demand {
             Some(key) => key.turns_away(now, turns, marks, now < self.spreads_until),
             None => (can_yield || planted!("convoy-is-turned-away")) && turns >= CAP_MIN,
         };
-        // The first waiter is always let in, or the lock would stand idle until an invited retry came.
-        is_refused || can_yield && (has_overdue && turns > 0 || has_line && turns >= room)
+        is_refused || can_yield && (has_overdue || has_line && turns >= room)
     }
 }
 

@@ -46,6 +46,8 @@ pub(super) struct Lines {
 
 #[derive(Debug, Default)]
 struct Line {
+    /// When it formed, by this server's clock.
+    since: Duration,
     /// With the try that was turned away.
     waiting: BTreeMap<Who, TxnId>,
     /// Those that are no backlog yet, and until when. Some may have left.
@@ -89,12 +91,19 @@ impl Lines {
         self.has_older(key, age.saturating_sub(OVERDUE_US))
     }
 
+    /// Whether this lock's line has stood for long enough that somebody in it can have become overdue there.
+    pub fn has_stood_long(&self, now: Duration, key: &[u8]) -> bool {
+        self.lines.get(key).is_some_and(|it| now >= it.since + Duration::from_micros(OVERDUE_US))
+    }
+
     /// Gives a place to a try that is turned away. False if there is none.
     pub fn join(&mut self, now: Duration, key: &Bytes, txn: TxnId, rank: Rank) -> bool {
         if self.places >= PLACES_MAX {
             return false;
         }
-        let (line, who) = (self.lines.entry(key.clone()).or_default(), (rank.age, txn.birth));
+        let new = || Line { since: now, ..Line::default() };
+        let line = self.lines.entry(key.clone()).or_insert_with(new);
+        let who = (rank.age, txn.birth);
         line.invited.retain(|it| it.1 != who);
         line.ahead = line.ahead.saturating_sub(rank.marks.contains(Marks::INVITED).into());
         self.places += usize::from(line.waiting.insert(who, txn).is_none());

@@ -132,8 +132,10 @@ impl LockTable {
         if marks.contains(Marks::CAN_YIELD) && self.lines.has_older(key, rank.age) {
             marks.remove(Marks::BACKLOG);
         }
-        let has_overdue = self.lines.has_overdue(key, rank.age);
         let ahead = self.ahead_of(now, txn, key, mode, marks)?;
+        // Ages come from the clocks of birth hosts, which may differ. So they alone keep nobody out of an empty queue.
+        let has_overdue = self.lines.has_overdue(key, rank.age)
+            && (ahead.turns > 0 || self.lines.has_stood_long(now, key));
         if !self.demand.turns_away(now, key, Ahead { has_overdue, ..ahead }, marks) {
             None
         } else if marks.contains(Marks::CAN_YIELD) && self.lines.join(now, key, txn, rank) {

@@ -161,3 +161,17 @@ fn in_a_steady_crowd_nobody_waits_fifteen_seconds_longer_than_is_fair() {
         assert!(longest < ms(15_000) + fair, "one waited for {longest:?}, where {fair:?} is fair");
     }
 }
+
+#[test]
+fn a_clock_that_is_ahead_keeps_nobody_out_of_an_empty_queue() {
+    let mut key = Counter::default();
+    key.play(1, |_| 10);
+    // The last of the queue gets the lock, and the others are still in line.
+    assert_eq!((key.inside.len(), key.refusals), (3, 7));
+    release(&mut key.table, 1000);
+    release(&mut key.table, 1001);
+    assert!(key.table.waits().is_empty());
+    let an_hour_ahead = 3_600_000_000;
+    key.ask(an_hour_ahead, FRESH);
+    assert_eq!(key.inside.last(), Some(&an_hour_ahead));
+}
