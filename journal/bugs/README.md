@@ -14,7 +14,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
-|  | [A cycle goes unseen while one of its servers is held back for the disks](held-back-server-reports-no-waits.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
 |  | [A log that has met its disk's limit keeps more files at rest than one that never has](idle-log-keeps-the-spares-of-a-shortage.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
@@ -37,12 +36,14 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
 |  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | open |
 |  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
+|  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
 |  | [Wiping a survivor just after `fleet reopen` can stall the group](survivor-wiped-in-the-next-epoch.md) | open |
+|  | [A disk that suddenly has no more room can keep its host closed, if the log's ledgers are larger than its spares](trim-was-skipped-or-too-short.md) | open |
 |  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | open |
 |  | [400 daemons that share four cores need 10 to 19 s to open after a reboot of all](wide-reboot-on-few-cores.md) | open |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | open |
@@ -798,7 +799,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Python transaction committed without a write or a call that lacked its `await`](python-unawaited-write.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](python-veto-after-commit.md) | fixed |
 | L8 | [A Python server lost the write of a late call in a transaction that committed](python-voided-vote.md) | fixed |
-|  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](quota-took-the-reserve.md) | fixed |
 |  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure`, and is retried](raised-304-becomes-a-failure.md) | fixed |
 |  | [If a Python HTTP client raises for its status, a cache's 404 passes for the handler's answer](raising-client-passes-a-foreign-404.md) | fixed |
@@ -1088,7 +1088,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [No critical alert fired when all hosts of a group were down](total-outage-raises-no-critical-alert.md) | fixed |
 |  | [Work under `transact` checkpoints, and is then called aborted or runs again](transact-aborts-after-committing-a-part.md) | fixed |
 |  | [A `transactional` endpoint demands a parameter `tx`](transactional-endpoint-asks-for-tx.md) | fixed |
-|  | [A disk that suddenly has no more room can keep its host closed, if the log's ledgers are larger than its spares](trim-was-skipped-or-too-short.md) | fixed |
 |  | [Three true logs were given up if their machines had rebooted with the logs' directories unmounted](true-log-after-an-empty-disk.md) | fixed |
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](true-roster-refuted-by-a-seal.md) | fixed |
 | H19 | [A restart waited for a birth host that had fallen silent minutes before](trust-in-a-silent-host.md) | fixed |

@@ -18,8 +18,6 @@ The daemon [stopped reading from a server](server-got-far-ahead-of-the-disks.md)
 ## The fix
 The rule is in the core (`servers/bulk.rs`), and lets in one segment of such records, or 4 MiB if that is less. A server's further record waits, with its later requests. So a decision waits behind one write of the log, however much the servers have to say.
 
-That left out redo. A server that wrote a large transaction without waiting for forces could still put 20 MiB ahead of a decision, whatever the size of a segment. Redo now counts too. While the log is behind, each server may still have a sixteenth of the limit on its way, so small transactions do not wait for a turn.
-
 What is left is that one write. On disks that need over 2 s for a segment it is a force that takes too long, which [the guarantees](../../docs/guarantees.md#what-the-times-assume-of-the-machine) rule out. Smaller segments now help there.
 
 | other design | why not |
@@ -28,4 +26,4 @@ What is left is that one write. On disks that need over 2 s for a segment it is 
 | Size the share by the disks' recent speed | After a pause it must start small. On a disk with slow flushes and much bandwidth, a store would then go unheard for five flushes in each checkpoint. Reasoned, not built |
 
 ## Tests
-`a_server_that_writes_faster_than_the_disks_holds_up_no_decision`, `the_redo_of_a_large_transaction_holds_up_no_other_decision` and their neighbours in `stories/bulk.rs`, and on real processes `several_servers_get_no_further_ahead_of_the_disk_than_one`.
+`a_server_that_writes_faster_than_the_disks_holds_up_no_decision` and its neighbours in `stories/bulk.rs`, and on real processes `several_servers_get_no_further_ahead_of_the_disk_than_one`.

@@ -1,5 +1,8 @@
 ---
-state: fixed
+state: open
+kind: full disk
+note: >
+  Raise the quota.
 ---
 # A host that first hits a disk quota during a burst of writes can stay full
 
@@ -16,10 +19,6 @@ Whether [the file that is now kept for the mirror](log-ends-without-a-mirror.md)
 Until a file is refused, each run counts on the room that the file system says it has. Its spares hold the reserve and little more, and one pull with the save that follows it can take more than that.
 
 ## The fix
-The spares [hold the whole reserve](../reserving-space.md), a start keeps them, and all that can wait does so until they exist: entries, saves, passes, pulls, fetches and a start's promises.
-A pull also counts its snapshot now. A log that has met a quota asks for one more file every 5 s, so that it notices when that is raised.
-
-## What was tried before
 Tried: taking no entries and fetching nothing while the spares lag, and a start that counts on no new file until it has made one. The test's guardian then outlived 20 restarts, and stayed full at the next.
 Also tried: counting towards the reserve only the files that exist. The guardian still stayed full, and 14 other tests of the replicas failed.
 Entries and saves now wait for the spares, and [spares for the whole reserve](cleaning-in-the-last-file.md#the-fix) left a host full in 3 seeds of 100, in place of 69, but broke other tests.
@@ -36,5 +35,7 @@ The log kept spares for its whole reserve, up to a bound, while a save still nee
 
 It was not kept. With B the cleaner falls behind on a slow disk. With six spares or more, an idle log whose ledger has shrunk keeps them, which fails `a_ledger_that_has_forgotten_gives_its_space_back`. With eight and all waits, the simulator's judge `Rest` failed too.
 
+Left to try: eight spares with A, C and D, and a chore that removes a surplus spare once the one before it has the latest marks.
+
 ## Tests
-`a_guardian_that_meets_its_quota_while_it_catches_up_keeps_its_reserve`, which was expected to fail, `a_start_gives_up_no_spare_that_holds_the_reserve` and `a_log_notices_that_its_quota_is_raised`.
+`a_guardian_that_meets_its_quota_while_it_catches_up_keeps_its_reserve` is expected to fail.

@@ -1,5 +1,6 @@
 ---
-state: fixed
+state: open
+kind: full disk
 ---
 # A host with a small disk can stay full, and refuse work, after the load has ended
 
@@ -13,9 +14,5 @@ At d64862be, one run of `small_disks_under_four_writers` left a host full too. B
 It was not traced: the daemons' logs say nothing of their room. [Three earlier causes](small-disks-stayed-full-at-rest.md) are fixed, and [a checkpoint that does not fit](no-room-for-a-checkpoint.md) may explain the second run.
 One more way was found by reading. A full guardian brings on a checkpoint only if that frees a quarter of what is live. With less garbage it stays full, although what is live would fit. That needs a tighter disk than the first run had.
 
-## The fix
-A full guardian now also brings on a checkpoint that frees less, down to an eighth of a segment. Those write at most 1 MB a second, since the guardian may be too small for good.
-[Three more causes](../reserving-space.md) that could explain the audit's runs are fixed: a reserve that was not all in files, a pull that did not count its snapshot, and checkpoints of several hosts that began at once.
-
 ## Tests
-`a_full_guardian_brings_on_a_checkpoint_however_little_that_needs_to_free` was expected to fail. It shows that one way, and not the audit's runs.
+`a_full_guardian_brings_on_a_checkpoint_however_little_that_needs_to_free` is expected to fail. It shows that one way, and not the audit's runs.

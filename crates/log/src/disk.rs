@@ -96,8 +96,6 @@ pub(super) enum Work {
     Create { file: u64, label: Label, is_vacant: bool },
     Relabel { file: u64, label: Label, is_vacant: bool },
     Remove { files: Vec<u64> },
-    // Removes the last spares, once the one before them is labelled anew.
-    Shorten { marking: Box<Work>, files: Vec<u64> },
     Measure,
     // Drivers only execute this as it is. It may be either copy of a force, or both.
     Retry(Box<Work>),
@@ -199,11 +197,6 @@ impl Work {
             Self::Relabel { file, label, is_vacant } => {
                 write_durably(storage, file, 0, &label.encode_for_spare(is_vacant))?;
                 Done::Labelled { file, label, free_bytes: storage.free_bytes() }
-            }
-            Self::Shorten { ref marking, ref files } => {
-                let done = marking.execute(storage)?;
-                storage.remove_all(files)?;
-                done
             }
             Self::Retry(ref work) => work.execute(storage)?,
             Self::Measure => Done::Measured { free_bytes: storage.free_bytes() },

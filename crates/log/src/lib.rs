@@ -49,7 +49,7 @@ use self::{
     readback::Readback,
     recovery::Found,
     retry::Retries,
-    segments::{Segments, Spares},
+    segments::{SPARES_MAX, Segments},
     slack::Slack,
 };
 
@@ -412,26 +412,14 @@ impl SharedLog {
         self.segments.is_short_of_space() || self.retries.is_disk_full()
     }
 
-    /// Keeps `bytes` for the cleaner. Spares hold them, a segment more and its mirror, since others may fill
-    /// the disk at any time. If the disk has room, they hold `welcome_bytes` in all.
-    pub fn set_reserve(&mut self, bytes: u64, welcome_bytes: u64) {
+    /// Keeps so many bytes for the cleaner. Spares hold them, a segment more and its mirror, as far as
+    /// they can, since others may fill the disk at any time.
+    pub fn set_reserve(&mut self, bytes: u64) {
         let segment_bytes = u64::from(self.segments.segment_bytes());
         self.reserve_bytes =
             if planted!("reserve-is-capped") { bytes.min(3 * segment_bytes) } else { bytes };
-        let spares = |bytes: u64| bytes.div_ceil(segment_bytes) + u64::from(self.is_mirrored);
-        let (needed, welcome) = (spares(self.reserve_bytes) + 1, spares(welcome_bytes));
-        self.segments.want(Spares { needed, welcome });
-    }
-
-    /// Makes files, if the disk has room, until [`Self::capacity_bytes`] would be this much without any more. They stay
-    /// until the next call. True if it has them.
-    pub fn grow_to(&mut self, bytes: u64) -> bool {
-        let segment_bytes = u64::from(self.segments.segment_bytes());
-        let floor = Position { segment: self.marks.floor, offset: 0 };
-        let bytes = bytes.saturating_add(self.mirror_bytes());
-        let in_use = self.head() - floor.segment + 1;
-        self.segments.booked_spares = bytes.div_ceil(segment_bytes).saturating_sub(in_use);
-        self.segments.held_after(floor, floor.segment) >= bytes
+        let spares = self.reserve_bytes.div_ceil(segment_bytes) + 1 + u64::from(self.is_mirrored);
+        self.segments.want_spares(spares, self.head(), self.is_cramped(0));
     }
 
     /// The last file does not count, since the segment before it needs a mirror.
@@ -452,21 +440,19 @@ impl SharedLog {
     }
 
     /// Whether it is cramped, or would be if it got no more files. Room that the disk says it has may be
-    /// gone when the log asks for it, so whatever can wait does so until the spares hold it.
+    /// gone when the log asks for it, so new work waits until the spares hold the reserve.
     pub fn lacks_spares_for(&self, bytes: usize) -> bool {
+        // All spares but the mirror, less what may be written while the next one is made.
+        let segment_bytes = u64::from(self.segments.segment_bytes());
+        let held_max = (SPARES_MAX - 1) * segment_bytes - segment_bytes / 2;
+        let needed = (self.reserve_bytes + bytes as u64).min(held_max) + self.mirror_bytes();
         self.is_cramped(bytes)
             || self.reserve_bytes > 0
                 && !planted!("no-reserve")
-                && self.held_bytes() < self.reserve_bytes + bytes as u64
+                && self.segments.room_in_files_after(self.open.end()) < needed
     }
 
-    /// The room in the files that it has.
-    pub fn held_bytes(&self) -> u64 {
-        let bytes = self.segments.held_after(self.open.end(), self.marks.floor);
-        bytes.saturating_sub(self.mirror_bytes())
-    }
-
-    /// The size of the spare files that it has no use for.
+    /// The size of the spare files that it has only because it was short of room.
     pub fn surplus_spare_bytes(&self) -> u64 {
         self.segments.surplus_spares(self.head()) * u64::from(self.segments.segment_bytes())
     }
@@ -524,6 +510,7 @@ impl SharedLog {
             Ok(Done::Labelled { file, label, free_bytes }) => {
                 self.segments.handle_measured(now, free_bytes);
                 self.segments.handle_labelled(file, label);
+                self.segments.review_shortage(self.head(), self.is_cramped(0));
             }
             Ok(Done::Measured { free_bytes }) => self.segments.handle_measured(now, free_bytes),
             Ok(Done::Removed { files }) => self.segments.handle_removed(files),
@@ -540,7 +527,6 @@ impl SharedLog {
                 out.stop(error);
             }
         }
-        self.segments.review(now, self.head());
     }
 
     fn advance_durable_marks(&mut self) {
@@ -554,7 +540,6 @@ impl SharedLog {
         if self.stopped {
             return;
         }
-        self.segments.review(now, self.head());
         self.waits_since = self.waits_since.or(Some(now)).filter(|_| self.wanted > self.durable);
         while let Some(work) = self.retries.pop_due(now) {
             out.request(DiskRequest(work));
@@ -574,12 +559,10 @@ impl SharedLog {
         if self.chore_at().is_some_and(|at| at <= now) {
             let marks = marks();
             let sent = self.is_mirrored.then(|| self.sent());
-            let chore = self.segments.start_chore(marks, self.head(), sent);
+            let chore = self.segments.start_chore(marks, self.head(), sent, self.is_cramped(0));
             match &chore {
                 Work::Create { .. } => out.count("log_segments_created"),
-                Work::Remove { files } | Work::Shorten { files, .. } => {
-                    out.add("log_segments_removed", files.len() as u64)
-                }
+                Work::Remove { files } => out.add("log_segments_removed", files.len() as u64),
                 _ => out.count("log_segments_reused"),
             }
             out.request(DiskRequest(chore));
@@ -594,7 +577,7 @@ impl SharedLog {
     }
 
     fn chore_at(&self) -> Option<Time> {
-        self.segments.chore_at(self.reusable_below(), self.head())
+        self.segments.chore_at(self.reusable_below(), self.head(), self.is_cramped(0))
     }
 
     fn reusable_below(&self) -> u64 {

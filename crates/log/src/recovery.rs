@@ -37,7 +37,7 @@ use super::{
     disk::{self, Storage, read_what_is_left, write_durably},
     format::{Batch, HEADER_BYTES, Header, Identity, LABEL_BYTES, Label, Marks, Position},
     mirror::{self, End},
-    segments::{SPARES_KEPT, Segments},
+    segments::{SPARES_MAX, Segments},
 };
 use crate::{Config, Error};
 
@@ -277,8 +277,6 @@ struct Survey {
     files: BTreeMap<u64, u64>,
     /// The segments among those whose files are missing or cut short.
     unfit: BTreeSet<u64>,
-    /// And those whose labels name another version than [`Self::format`].
-    outdated: BTreeSet<u64>,
     marks: Marks,
     segment_bytes: u32,
     is_mirrored: bool,
@@ -309,8 +307,6 @@ impl Survey {
         let Some(&(Label { segment_bytes, .. }, _)) = labels.first() else {
             return damaged("no file is a whole segment");
         };
-        let outdated = labels.iter().filter(|(it, _)| it.format != config.format);
-        let outdated = outdated.map(|(it, _)| it.segment).collect();
         let (mut files, mut marks) = (BTreeMap::new(), Marks::default());
         for (label, file) in labels {
             let fits = [identity, Identity::PLAIN].contains(&label.identity)
@@ -326,7 +322,6 @@ impl Survey {
             identity,
             files,
             unfit: BTreeSet::new(),
-            outdated,
             marks,
             segment_bytes,
             is_mirrored: config.is_mirrored,
@@ -605,13 +600,7 @@ impl Survey {
     fn is_vouched_for(&self, storage: &mut impl Storage, end: Position) -> Result<bool, Error> {
         let mut buffer = Vec::new();
         for &segment in self.files.keys().filter(|&&segment| segment >= end.segment) {
-            if segment <= end.segment + SPARES_KEPT {
-                self.read(storage, segment, &mut buffer)?;
-            } else {
-                // There may be gigabytes of spares, and a segment that is in use begins with a header.
-                buffer.resize(self.segment_bytes.min(PAGE_BYTES) as usize, 0);
-                read_what_is_left(storage, self.file(segment)?, &mut buffer)?;
-            }
+            self.read(storage, segment, &mut buffer)?;
             // The first force after a seal may have reached only its mirror.
             let is_next_mirror = segment == end.segment + 2 && self.identity.is_keyed(segment - 1);
             if self.vouches_for(end, segment, &buffer)
@@ -643,8 +632,8 @@ impl Survey {
         mut lost_pages: Vec<u32>,
         is_mirrored: bool,
     ) -> Result<VecDeque<u64>, Error> {
-        // The spares hold the reserve, and others might take their room if they were given up.
-        let kept: Vec<_> = (self.marks.floor..)
+        // A backlog that the crash took may have left many more spares, and no chore removes those.
+        let kept: Vec<_> = (self.marks.floor..=end.segment + SPARES_MAX)
             .map_while(|segment| Some((segment, *self.files.get(&segment)?)))
             .collect();
         let Self { format, identity, segment_bytes, marks, .. } = *self;
@@ -687,13 +676,7 @@ impl Survey {
         }
         // To write a part of a page, the kernel would have to read the rest.
         let first = end.segment + u64::from(lost_pages.contains(&0));
-        // Of the further spares, only the last can have been labelled when the run ended.
-        let is_due = |&&(segment, file): &&(u64, u64)| {
-            (first..=end.segment + SPARES_KEPT).contains(&segment)
-                || segment >= first
-                    && (self.outdated.contains(&segment) || kept.last() == Some(&(segment, file)))
-        };
-        for &(segment, file) in kept.iter().filter(is_due) {
+        for &(segment, file) in kept.iter().filter(|(segment, _)| *segment >= first) {
             write_durably(storage, file, 0, &label(segment))?;
         }
         Ok(kept.into_iter().map(|(_, file)| file).collect())

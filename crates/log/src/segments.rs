@@ -15,25 +15,12 @@ use amalgam_wire::Time;
 
 /// The next segment, and one in reserve: a full disk shows while there is still room to clean up.
 const SPARES_MIN: u64 = 2;
-/// So many are kept even if fewer are wanted, which saves writing zeros when the log grows again.
-pub const SPARES_KEPT: u64 = 4;
-/// Further spares are removed once nobody has wanted them for so long.
-const SURPLUS_LASTS: Duration = Duration::from_millis(500);
-/// Only a new file shows that a quota has been raised, so a log that has met one asks for one this often.
-const QUOTA_INTERVAL: Duration = Duration::from_secs(5);
+/// Up to here released files are kept, which saves writing zeros when the log grows again.
+pub const SPARES_MAX: u64 = 4;
 /// No spare is made while files are removed, so one chore takes no more than this.
 const REMOVALS_MAX: u64 = 16;
 /// Others may fill or free the disk at any time, so a host that is awake asks this often.
 const MEASURE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// How many spares a log is to have.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Spares {
-    /// It is short of space if the disk refuses one of these.
-    pub needed: u64,
-    /// It makes so many if the disk seems to have room.
-    pub welcome: u64,
-}
 
 /// The labelled files: released ones, those in use, and spares.
 #[derive(Debug, Default)]
@@ -52,10 +39,8 @@ pub struct Segments {
     busy: bool,
     /// The last spare, while the chore has borrowed it.
     marked: Option<u64>,
-    wanted: Spares,
-    /// So many are welcome too.
-    pub booked_spares: u64,
-    surplus_since: Option<Time>,
+    /// How many spares it keeps beyond the least.
+    extra_spares: u64,
     short_of_space: bool,
     /// On the disk, after the last chore.
     free_bytes: Option<u64>,
@@ -98,7 +83,7 @@ impl Segments {
 
     /// How many spares there are beyond the most that it keeps by choice.
     pub fn surplus_spares(&self, head: u64) -> u64 {
-        self.end().saturating_sub(head + 1 + self.spares_kept())
+        self.end().saturating_sub(head + 1 + SPARES_MAX)
     }
 
     pub fn segment_bytes(&self) -> u32 {
@@ -123,42 +108,31 @@ impl Segments {
         self.short_of_space
     }
 
-    pub fn want(&mut self, spares: Spares) {
-        self.wanted = spares;
+    /// Keeps so many spares from now on, within the bounds. A log may be cramped with all of them.
+    pub fn want_spares(&mut self, spares: u64, head: u64, is_cramped: bool) {
+        self.extra_spares = spares.clamp(SPARES_MIN, SPARES_MAX) - SPARES_MIN;
+        self.review_shortage(head, is_cramped);
     }
 
-    /// A shortage lasts until it has the spares that it needs.
-    pub fn review(&mut self, now: Time, head: u64) {
-        self.short_of_space &= self.lacks_spares(head);
-        self.surplus_since =
-            self.surplus_since.or(Some(now)).filter(|_| self.surplus_spares(head) > 0);
+    /// A shortage lasts until it has both its spares and its reserve.
+    pub fn review_shortage(&mut self, head: u64, is_cramped: bool) {
+        self.short_of_space &= self.busy || is_cramped || self.end() <= head + self.spares();
     }
 
-    fn lacks_spares(&self, head: u64) -> bool {
-        self.first + self.file_count() <= head + self.wanted.needed.max(SPARES_MIN)
-    }
-
-    fn spares_welcome(&self) -> u64 {
-        self.wanted.welcome.max(self.booked_spares)
-    }
-
-    fn spares_kept(&self) -> u64 {
-        self.wanted.needed.max(self.spares_welcome()).max(self.quota.unwrap_or(0)).max(SPARES_KEPT)
+    fn spares(&self) -> u64 {
+        SPARES_MIN + self.extra_spares
     }
 
     /// How many bytes there are beyond this place, in its files and in those that it could create.
     pub fn room_after(&self, place: Position) -> u64 {
-        self.room_with(self.files_to_be_had(), place)
-    }
-
-    /// The same in the files that it has, those below `floor` included. Nobody can take that away.
-    pub fn held_after(&self, place: Position, floor: u64) -> u64 {
-        self.room_with(floor.saturating_sub(self.first), place)
-    }
-
-    fn files_to_be_had(&self) -> u64 {
         let allowed = self.quota.map_or(u64::MAX, |quota| quota.saturating_sub(self.file_count()));
-        allowed.min(self.free_bytes.unwrap_or(u64::MAX) / u64::from(self.segment_bytes))
+        let more = allowed.min(self.free_bytes.unwrap_or(u64::MAX) / u64::from(self.segment_bytes));
+        self.room_with(more, place)
+    }
+
+    /// The same, in the files that it has.
+    pub fn room_in_files_after(&self, place: Position) -> u64 {
+        self.room_with(0, place)
     }
 
     fn room_with(&self, more_files: u64, place: Position) -> u64 {
@@ -185,48 +159,39 @@ impl Segments {
     }
 
     /// When the next chore may start, if `head` is being written and nothing below `floor` is needed.
-    /// A log that needs more files keeps asking for them, and so hears when the disk has room again.
-    pub fn chore_at(&self, floor: u64, head: u64) -> Option<Time> {
+    /// A log that is cramped keeps asking for more files, and so hears when the disk has room again.
+    pub fn chore_at(&self, floor: u64, head: u64, is_cramped: bool) -> Option<Time> {
         if self.busy {
             None
         } else if self.first < floor {
             Some(Time::default())
-        } else if self.lacks_spares(head)
-            || self.end() <= head + self.spares_welcome() && self.files_to_be_had() > 0
-        {
-            Some(self.create_at)
-        } else if self.quota.is_some() {
-            Some(self.create_at + QUOTA_INTERVAL)
         } else {
-            self.surplus_since
-                .filter(|_| self.surplus_spares(head) > 0)
-                .map(|it| it + SURPLUS_LASTS)
+            (self.end() <= head + self.spares() || is_cramped).then_some(self.create_at)
         }
     }
 
     /// Starts the chore that [`Self::chore_at`] announced. A log with mirrors says how far it has `sent` forces.
-    pub fn start_chore(&mut self, marks: Marks, head: u64, sent: Option<Position>) -> Work {
+    pub fn start_chore(
+        &mut self,
+        marks: Marks,
+        head: u64,
+        sent: Option<Position>,
+        is_cramped: bool,
+    ) -> Work {
         self.busy = true;
         let label = self.next_label(marks);
         let is_vacant = sent.is_some_and(|it| it <= self.identity.start_of(label.segment - 1));
-        if self.first >= marks.floor && self.surplus_spares(head) > 0 {
-            let count = self.surplus_spares(head).min(REMOVALS_MAX) as usize;
-            let files = self.files.split_off(self.files.len() - count).into();
-            // One of these may have the only label with the latest marks.
-            Work::Shorten { marking: Box::new(self.start_marking(marks)), files }
-        } else if self.first >= marks.floor {
+        if self.first >= marks.floor {
             // Files are numbered after their first segment, so no other has this number.
             Work::Create { file: label.segment, label, is_vacant }
         } else if self.unfit.remove(&self.first) {
             // Until a label has the new floor, a start finds a hole here, as the last one did.
             Work::Remove { files: vec![self.take_oldest()] }
-        } else if label.segment <= head + self.spares_kept() {
+        } else if label.segment <= head + SPARES_MAX || is_cramped {
             Work::Relabel { file: self.take_oldest(), label, is_vacant }
         } else if self.first < self.recorded.floor {
-            // If these are not wanted, no further spare is either.
-            self.surplus_since = Some(Time::default());
             // A log that is being written may soon have a use for the rest.
-            let count = ((self.recorded.floor - self.first) / SPARES_KEPT).clamp(1, REMOVALS_MAX);
+            let count = ((self.recorded.floor - self.first) / SPARES_MAX).clamp(1, REMOVALS_MAX);
             let files = (0..count).map(|_| self.take_oldest()).collect();
             self.unfit = self.unfit.split_off(&self.first);
             Work::Remove { files }

@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use amalgam_core::{Host, Time, replica::Standing};
-use amalgam_wire::{HostId, Outcome, TxnId, record::LedgerImage, replica::Position};
-use prost::Message;
+use amalgam_wire::{
+    HostId, Outcome, TxnId,
+    record::{LedgerImage, NewsRow},
+    replica::Position,
+};
+use prost::{Message, encoding::encoded_len_varint};
 
 use crate::{
     actors::Role,
@@ -39,11 +43,22 @@ pub fn gate_quorum(replicas: usize) -> usize {
 
 /// The least that the news in a host's ledgers takes when saved, which is with short numbers.
 fn news_bytes(daemon: &Host) -> u64 {
+    saved_news(daemon, |row| 8 + 2 * row.dead.len())
+}
+
+/// What its numbers take beyond that. A term may begin them at twelve digits.
+fn long_numbers_bytes(daemon: &Host) -> u64 {
+    saved_news(daemon, |row| {
+        row.dead.iter().map(|&it| encoded_len_varint(it).saturating_sub(2)).sum()
+    })
+}
+
+/// It is cut into many small frames, which add up to a quarter.
+fn saved_news(daemon: &Host, bytes_of: impl Fn(&NewsRow) -> usize) -> u64 {
     let groups = daemon.replicas().reports().into_iter().map(|report| report.roster.group);
     let ledgers = groups.filter_map(|group| daemon.replicas().ledger(group));
     let rows = ledgers.flat_map(|ledger| ledger.news().rows());
-    // It is cut into many small frames, which add up to a quarter.
-    rows.map(|row| 8 + 2 * row.dead.len() as u64).sum::<u64>() * 5 / 4
+    rows.map(|row| bytes_of(&row) as u64).sum::<u64>() * 5 / 4
 }
 
 /// What the outcomes take that a host's ledgers must remember. A log at rest holds its last two saves.
@@ -196,8 +211,14 @@ impl World {
             let machine = self.machine_of(host);
             let Some(daemon) = &machine.daemon else { return Some("is down".into()) };
             let status = daemon.host.status();
-            let excess =
-                || machine.disk.used_bytes().saturating_sub(self.disk_bytes_max(&daemon.host));
+            // Known issue: journal/bugs/idle-log-keeps-the-spares-of-a-shortage.md
+            let spares = machine.quota_bytes.map_or(0, |_| {
+                let uncounted = long_numbers_bytes(&daemon.host);
+                daemon.host.replicas().surplus_spare_bytes().min(3 * uncounted)
+            });
+            let excess = || {
+                machine.disk.used_bytes().saturating_sub(self.disk_bytes_max(&daemon.host) + spares)
+            };
             if !status.open {
                 Some(format!("is not open: {}", status.standing))
             } else if !daemon.host.replicas().is_caught_up() {

@@ -219,9 +219,9 @@ impl Host {
             Request::Previewed(_) => streams.handle_previewed(session),
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Write(write) => {
-                let bytes = write.data.len();
+                let bulk_bytes = write.txn.is_none().then_some(write.data.len());
                 streams.write(cx, txns, session, write)?;
-                self.bulk.note_written(cx, session, bytes);
+                bulk_bytes.into_iter().for_each(|it| self.bulk.note_written(cx, session, it));
             }
             Request::Force(force) => streams.force(cx, session, force.tag)?,
             Request::Scan(scan) => streams.scan(cx, session, scan)?,
@@ -378,7 +378,7 @@ impl Host {
         self.admission.handle_disconnected(session);
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);
-        streams.handle_disconnected(cx, session);
+        streams.handle_disconnected(session);
         self.bulk.handle_disconnected(session);
         self.succession.handle_disconnected(session);
         let server = cx.servers.release(session);

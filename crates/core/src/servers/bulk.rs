@@ -1,6 +1,6 @@
-//! Keeps the records that one server writes from delaying its host's decisions.
+//! Keeps the records that servers write outside transactions from delaying their host's decisions.
 //!
-//! A force covers all records before it, and the log writes about a segment at a time. So only that much *bulk*
+//! A force covers all records before it, and the log writes about a segment at a time. So only that much of such *bulk*
 //! is let in at once. A server's further record waits here, and so do all its later requests, which may rest on it.
 //! A driver reads no more from that server meanwhile.
 
@@ -15,8 +15,6 @@ use crate::{SessionId, context::Context};
 const BYTES_MAX: usize = 4 << 20;
 /// A server that has less than this share on its way does not wait for the others.
 const SMALL_DIVISOR: usize = 256;
-/// The same for redo, which a transaction waits for.
-const SMALL_REDO_DIVISOR: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Bulk {
@@ -58,7 +56,7 @@ impl Bulk {
         Some((session, request))
     }
 
-    /// The log has just taken a server's record.
+    /// The log has just taken such a record.
     pub fn note_written(&mut self, cx: &Context, writer: SessionId, bytes: usize) {
         let batch = cx.replicas.last_batch();
         let earlier = self.unsettled.pop_back_if(|it| (it.0, it.1) == (batch, writer));
@@ -88,7 +86,6 @@ impl Bulk {
             Request::Write(Write { txn: None, data, .. }) => {
                 own + data.len() <= most / SMALL_DIVISOR
             }
-            Request::Write(_) => own <= most / SMALL_REDO_DIVISOR,
             _ => own <= most,
         }
     }

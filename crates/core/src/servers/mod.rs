@@ -1,6 +1,5 @@
 //! The servers of this host: who holds each recovery name, and whether it takes calls yet.
 
-mod bookings;
 mod bookmarks;
 mod bulk;
 mod previews;
@@ -120,8 +119,6 @@ pub(crate) struct Servers {
     pub log_bytes_max: Option<u64>,
     /// The same on the host that last served each named service, by server.
     pub log_bytes_max_elsewhere: FxHashMap<String, u64>,
-    /// The room on the disks that their checkpoints need.
-    bookings: bookings::Bookings,
     servers: Vec<Server>,
     by_name: FxHashMap<String, ServerId>,
     by_session: FxHashMap<SessionId, ServerId>,

@@ -33,12 +33,6 @@ impl Quota {
         live.saturating_mul(2).saturating_add(redo).saturating_add(2 * bytes) <= self.share(bytes)
     }
 
-    /// Whether such a record is to leave room for a checkpoint like the last. A server may grow until large records
-    /// are refused, and its disk may then shrink a little. Those must not be let in again, and take that room.
-    pub fn can_keep_room(self, checkpoint_bytes: u64, record_bytes: u64) -> bool {
-        checkpoint_bytes < self.0 / 32 * if record_bytes <= SMALL_BYTES { 15 } else { 16 }
-    }
-
     fn share(self, record_bytes: u64) -> u64 {
         self.0 / 16 * if record_bytes <= SMALL_BYTES { 15 } else { 14 }
     }

@@ -31,9 +31,6 @@ const FORCES_MAX: usize = 1 << 15;
 const RECORD_OVERHEAD_BYTES: u64 = 64;
 /// While a server waits for room, the host asks its own disk and its guardians this often.
 const ROOM_INTERVAL: Duration = Duration::from_millis(500);
-/// Between two checkpoints that free little, for the sake of a full guardian.
-const EARLY_PAUSE_MIN: Duration = Duration::from_secs(10);
-const EARLY_PAUSE_MAX: Duration = Duration::from_secs(3600);
 const SCANS_MAX: usize = 16;
 const SCAN_RECORDS_MAX: u32 = 4096;
 
@@ -64,8 +61,8 @@ struct Cursor {
     bulk_bytes: u64,
     /// The redo that it has written since it was last asked for a checkpoint, or may have.
     redo_bytes: u64,
-    /// From then on a full guardian may bring on a checkpoint that frees little.
-    early_at: Time,
+    /// The room that other servers' checkpoints still needed when it last wrote.
+    promised_bytes: u64,
     forces: usize,
     scans: usize,
     /// Where the records begin of each transaction that it was in doubt about when it attached.
@@ -96,8 +93,6 @@ pub(crate) struct Streams {
     /// before their host knows that it still has their service. With each its tag, and where its records end.
     withheld: Vec<(SessionId, u64, Lsn)>,
     asks_for_room_at: Time,
-    /// When some checkpoint may next be asked for.
-    checkpoints_at: Option<Time>,
     /// Some server's redo would be refused, unless the disks have got room since they last said.
     is_short_of_room: bool,
     /// The most of the log that any server has taken in this run. It spares a look at each of them in every turn.
@@ -189,20 +184,12 @@ impl Streams {
         for &(session, _) in self.waiting.iter().filter(|_| txns.has_opened()) {
             self.previews.flush(cx, session, &mut self.last_scan);
         }
-        let mut early_at = None;
         if cx.replicas.least_room_on_guardians() < cx.config.segment_bytes.into() {
-            let cursors = self.cursors.iter_mut();
-            early_at = cursors
-                .filter_map(|(&session, it)| it.ask_for_early_checkpoint(cx, session, self.quota))
-                .min();
+            for (&session, cursor) in &mut self.cursors {
+                cursor.ask_for_early_checkpoint(cx, session, self.quota);
+            }
         }
         self.answer_forces(cx);
-        if let Some(session) = cx.servers.bookings.flush(cx.now, &mut cx.replicas)
-            && let Some(cursor) = self.cursors.get_mut(&session)
-        {
-            cursor.begin_checkpoint(cx, session);
-        }
-        self.checkpoints_at = early_at.into_iter().chain(cx.servers.bookings.wake_at()).min();
     }
 
     /// A server waits for its force before it writes more. So one whose checkpoint does not fit stops
@@ -239,7 +226,7 @@ impl Streams {
                 self.is_short_of_room = true;
             }
         }
-        if self.next_asks_for_room().is_some_and(|at| at <= cx.now) {
+        if self.wake_at().is_some_and(|at| at <= cx.now) {
             self.asks_for_room_at = cx.now + ROOM_INTERVAL;
             // Guardians say how much room they have when they answer a poll.
             cx.replicas.confirm();
@@ -247,11 +234,15 @@ impl Streams {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.next_asks_for_room().into_iter().chain(self.checkpoints_at).min()
+        (!self.withheld.is_empty() || self.is_short_of_room).then_some(self.asks_for_room_at)
     }
 
-    fn next_asks_for_room(&self) -> Option<Time> {
-        (!self.withheld.is_empty() || self.is_short_of_room).then_some(self.asks_for_room_at)
+    /// What the checkpoints of the other servers have yet to write.
+    fn promised_beside(&self, session: SessionId) -> u64 {
+        let others = self.cursors.iter().filter(|&(&other, _)| other != session);
+        let left =
+            |it: &Cursor| Some(it.live_bytes.saturating_sub(it.checkpoint.as_ref()?.written_bytes));
+        others.filter_map(|(_, it)| left(it)).fold(0, u64::saturating_add)
     }
 
     /// After this force, each of the server's records has its fate in the ledger, or belongs to one
@@ -290,15 +281,13 @@ impl Streams {
         session: SessionId,
         Write { lsn, txn, mut data }: Write,
     ) -> Result<(), Violation> {
-        let limit = self.quota;
+        let (limit, promised_bytes) = (self.quota, self.promised_beside(session));
         let cursor = self.cursor(session)?;
+        cursor.promised_bytes = promised_bytes;
         // A full disk takes no tail either, so redo must leave room there for the next checkpoint too. If
-        // the last was so large that no other can fit, it must at least leave room for the others.
-        let booked = cx.servers.bookings.beside(session);
-        let disk = cursor.share_of_disk(cx).map(|it| Quota(it.0.saturating_sub(booked)));
-        let keeps_room = |it: &Quota| {
-            it.0 < limit.0 && it.can_keep_room(cursor.checkpoint_bytes, data.len() as u64)
-        };
+        // the last was so large that no redo would be let in, it must at least leave room for the others.
+        let disk = cursor.share_of_disk(cx);
+        let keeps_room = |it: &Quota| it.0 < limit.0 && cursor.checkpoint_bytes < it.0 / 16 * 7;
         let quota =
             disk.filter(|it| keeps_room(it) && !planted!("redo-fills-the-disk")).unwrap_or(limit);
         let expected = cursor.next - cursor.shift;
@@ -328,8 +317,7 @@ impl Streams {
                 checkpoint.is_way_cleared = false;
             }
         } else if let Some(checkpoint) = &mut cursor.checkpoint {
-            checkpoint.written_bytes += bytes + RECORD_OVERHEAD_BYTES;
-            cx.servers.bookings.note_written(session, bytes + RECORD_OVERHEAD_BYTES);
+            checkpoint.written_bytes += data.len() as u64 + RECORD_OVERHEAD_BYTES;
         }
         cursor.bulk_bytes += if txn.is_none() { bytes } else { 0 };
         cursor.next = lsn.saturating_add(1);
@@ -358,7 +346,7 @@ impl Streams {
                     it.is_way_cleared = true;
                     txns.abort_writers(&mut cx.for_txns(), server, &abort);
                 }
-                if is_over_quota && cursor.may_have_garbage() {
+                if is_over_quota {
                     cursor.ask_for_checkpoint(cx, session, quota);
                 }
             }
@@ -433,7 +421,6 @@ impl Streams {
         let (server, lsn) = (cursor.server.clone(), cursor.tail);
         let is_retired = lsn == cursor.next && self.seizures.contains(&session);
         self.outgrown.remove(&server);
-        cx.servers.bookings.cancel(session);
         cx.replicas.write(Tail { server: server.clone(), lsn, kept_bytes }.into());
         if is_retired {
             cx.replicas
@@ -500,8 +487,7 @@ impl Streams {
         self.previews.handle_previewed(session);
     }
 
-    pub fn handle_disconnected(&mut self, cx: &mut Context, session: SessionId) {
-        cx.servers.bookings.cancel(session);
+    pub fn handle_disconnected(&mut self, session: SessionId) {
         self.previews.handle_disconnected(session);
         self.cursors.remove(&session);
         self.seizures.retain(|&it| it != session);
@@ -541,7 +527,7 @@ impl Cursor {
             outgrown_bytes,
             bulk_bytes: 0,
             redo_bytes: bytes,
-            early_at: Time::default(),
+            promised_bytes: 0,
             forces: 0,
             scans: 0,
             in_doubt_from: FxHashMap::default(),
@@ -560,11 +546,6 @@ impl Cursor {
                 txn
             }
         })
-    }
-
-    /// If not, a checkpoint for each refused write would only keep the disks busy.
-    fn may_have_garbage(&self) -> bool {
-        self.redo_bytes > 0 || self.bytes - self.bytes / 16 >= self.live_bytes
     }
 
     fn used_bytes(&self) -> u64 {
@@ -592,14 +573,16 @@ impl Cursor {
     fn is_out_of_room(&self, config: &Config, room: u64) -> bool {
         let segment_bytes = u64::from(config.segment_bytes);
         // What it wrote before it was asked may be a diary, which only the checkpoint can free.
-        let written = self.checkpoint.as_ref().map_or(self.bulk_bytes, |it| it.written_bytes);
-        let (size, done) = match self.live_bytes {
-            0 => (self.bytes.saturating_sub(self.bulk_bytes), self.bulk_bytes),
-            known => (known, written),
+        if self.checkpoint.as_ref().map_or(self.bulk_bytes, |it| it.written_bytes) <= segment_bytes
+        {
+            return false;
+        }
+        let size = match self.live_bytes {
+            0 => self.bytes.saturating_sub(self.bulk_bytes),
+            known => known,
         };
-        written > segment_bytes
-            && room < 2 * segment_bytes
-            && (size > done + room + segment_bytes || done / 9 * 8 > size)
+        room < 2 * segment_bytes
+            && (size > self.bulk_bytes + room + segment_bytes || self.bulk_bytes / 9 * 8 > size)
     }
 
     /// A server that waits for no force must be stopped at a record.
@@ -622,26 +605,14 @@ impl Cursor {
         }
     }
 
-    /// A full guardian holds no server back, so it may stay full of records that a checkpoint would free. Redo of a
-    /// quarter of what is live pays for that checkpoint. For less, it says when the next may be asked for.
-    fn ask_for_early_checkpoint(
-        &mut self,
-        cx: &mut Context,
-        session: SessionId,
-        quota: Quota,
-    ) -> Option<Time> {
-        let segment_bytes = u64::from(cx.config.segment_bytes);
-        let freed = self.bytes.saturating_sub(self.live_bytes).min(self.redo_bytes);
-        if self.live_bytes == 0 || self.checkpoint.is_some() || freed <= segment_bytes / 8 {
-            return None;
-        } else if freed <= (self.live_bytes / 4).max(segment_bytes) && cx.now < self.early_at {
-            return Some(self.early_at);
+    /// A full guardian holds no server back, so it may stay full of records that a checkpoint would free.
+    /// The redo pays for that checkpoint, whatever the server has said is live.
+    fn ask_for_early_checkpoint(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
+        let worth = (self.live_bytes / 4).max(cx.config.segment_bytes.into());
+        let freed = self.bytes.saturating_sub(self.live_bytes);
+        if self.live_bytes > 0 && freed.min(self.redo_bytes) > worth {
+            self.ask_for_checkpoint(cx, session, quota);
         }
-        // That guardian may be too small for good, so such checkpoints write at most 1 MB a second.
-        self.early_at =
-            cx.now + Duration::from_micros(self.live_bytes).clamp(EARLY_PAUSE_MIN, EARLY_PAUSE_MAX);
-        self.ask_for_checkpoint(cx, session, quota);
-        None
     }
 
     /// Asks for one that would free more than it writes, and fit in the log's reserve.
@@ -653,26 +624,15 @@ impl Cursor {
     }
 
     fn ask_for_checkpoint(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
-        let segment_bytes = u64::from(cx.config.segment_bytes);
-        if self.checkpoint.is_some() || quota.0 <= self.outgrown_bytes {
-            return;
+        // One that does not fit could neither end nor be given up, and would stall the server.
+        let fits = || {
+            let room = cx.replicas.room_for_records().saturating_sub(self.promised_bytes);
+            self.live_bytes <= room.max(cx.config.segment_bytes.into())
+        };
+        if self.checkpoint.is_none() && quota.0 > self.outgrown_bytes && fits() {
+            (self.checkpoint, self.redo_bytes) = (Some(Checkpoint::default()), 0);
+            cx.notify(session, CheckpointWanted {});
         }
-        // Whatever a server says, it books no more than it has written.
-        let bytes = self.live_bytes.min(self.used_bytes());
-        if bytes > segment_bytes {
-            return cx.servers.bookings.want(session, bytes);
-        }
-        // A large one of unknown size would only be stopped, and take a little more at each restart.
-        let may_be_large = self.live_bytes == 0 && self.kept_bytes > segment_bytes;
-        if !may_be_large || cx.replicas.room_for_records() >= 2 * segment_bytes {
-            cx.servers.bookings.cancel(session);
-            self.begin_checkpoint(cx, session);
-        }
-    }
-
-    fn begin_checkpoint(&mut self, cx: &mut Context, session: SessionId) {
-        (self.checkpoint, self.redo_bytes) = (Some(Checkpoint::default()), 0);
-        cx.notify(session, CheckpointWanted {});
     }
 }
 

@@ -11,24 +11,14 @@ const RECORDS: u64 = 5000;
 
 /// A diary on host 0 has sent 500 segments at once, none of which is on a disk yet. A transaction is ready to commit.
 fn with_a_flood() -> (Stage, [Process; 3], TxnId) {
-    with_a_flood_of(false)
-}
-
-fn with_a_flood_of(is_redo: bool) -> (Stage, [Process; 3], TxnId) {
     let mut stage = Stage::with(4, |config| config.segment_bytes = 8 << 10);
     let (owner, store, diary) =
         (stage.owner(0), stage.server(0, "store"), stage.server(0, "diary"));
     stage.warm_up(owner, &[store]);
     let txn = stage.work(owner, &[store], Vote::Recoverable);
-    let large = is_redo.then(|| {
-        let other = stage.owner(0);
-        let large = stage.begin(other);
-        stage.send_call(other, None, large, diary);
-        large
-    });
     stage.hang_disks(0..4);
     for lsn in 0..RECORDS {
-        stage.ask(diary, local::Write { lsn, txn: large, data: vec![lsn as u8; 820].into() });
+        stage.ask(diary, local::Write { lsn, txn: None, data: vec![lsn as u8; 820].into() });
     }
     (stage, [owner, store, diary], txn)
 }
@@ -42,14 +32,6 @@ fn pass_one_force(stage: &mut Stage) {
 #[test]
 fn a_server_that_writes_faster_than_the_disks_holds_up_no_decision() {
     let (mut stage, [owner, ..], txn) = with_a_flood();
-    stage.commit(owner, txn);
-    (0..25).for_each(|_| pass_one_force(&mut stage));
-    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-}
-
-#[test]
-fn the_redo_of_a_large_transaction_holds_up_no_other_decision() {
-    let (mut stage, [owner, ..], txn) = with_a_flood_of(true);
     stage.commit(owner, txn);
     (0..25).for_each(|_| pass_one_force(&mut stage));
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));

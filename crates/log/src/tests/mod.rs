@@ -188,8 +188,8 @@ fn a_steady_log_reuses_its_files_and_a_shrinking_one_gives_them_back() {
     rig.restart().unwrap();
 }
 
-/// Its log is in segment 3, and has 29 spares.
-fn with_the_spares_of_a_backlog() -> Rig {
+#[test]
+fn a_start_gives_back_the_spares_of_a_backlog_that_a_crash_took() {
     let mut rig = three_segments();
     rig.release_below(3);
     rig.settle();
@@ -197,69 +197,19 @@ fn with_the_spares_of_a_backlog() -> Rig {
     while rig.append(3000).segment < 30 {}
     rig.settle();
     assert_eq!(rig.files().len(), 30);
-    rig
-}
-
-fn start_and_wait_a_second(rig: &mut Rig, reserve_segments: u64) -> Result<(), Error> {
-    rig.restart()?;
-    rig.log.set_reserve(reserve_segments * u64::from(SEGMENT_BYTES), 0);
-    for _ in 0..4 {
-        rig.rest();
-    }
-    rig.stopped.take().map_or(Ok(()), Err)
-}
-
-#[test]
-fn a_log_gives_back_the_spares_of_a_backlog_that_a_crash_took() {
     for failing in 0.. {
-        let mut rig = with_the_spares_of_a_backlog();
-        rig.disk.fail_after(Some(failing));
-        let has_ended = start_and_wait_a_second(&mut rig, 0).is_ok();
-        rig.disk.power_loss(failing);
-        rig.disk.fail_after(None);
-        start_and_wait_a_second(&mut rig, 0).unwrap();
-        assert_eq!(rig.log.segments(), 3..=3);
-        assert_eq!(rig.files().len(), 5, "one segment and four spares");
-        if has_ended {
+        let mut disk = rig.disk.clone();
+        disk.fail_after(Some(failing));
+        let has_started = recover(&mut disk).is_ok();
+        disk.power_loss(failing);
+        disk.fail_after(None);
+        let (log, condition, _) = recover(&mut disk).unwrap();
+        assert_eq!((condition, log.segments()), (Condition::Sound, 3..=3));
+        assert_eq!(disk.list().unwrap().len(), 5, "one segment and four spares");
+        if has_started {
             break;
         }
     }
-}
-
-#[test]
-fn a_start_gives_up_no_spare_that_holds_the_reserve() {
-    let mut rig = with_the_spares_of_a_backlog();
-    // Others take whatever it gives up.
-    rig.disk.set_capacity(Some(0));
-    start_and_wait_a_second(&mut rig, 10).unwrap();
-    assert!(!rig.log.lacks_spares_for(0) && !rig.log.is_short_of_space());
-    assert_eq!(rig.files().len(), 12);
-}
-
-#[test]
-fn a_start_neither_reads_nor_labels_all_of_many_spares() {
-    let config = Config { segment_bytes: 16 * SEGMENT_BYTES, ..config() };
-    let mut rig = Rig::with(0, config);
-    rig.log.grow_to(100 * u64::from(config.segment_bytes));
-    rig.force(100);
-    let (bytes, operations) = (rig.disk.bytes_read(), rig.disk.operations());
-    rig.restart().unwrap();
-    assert!(rig.disk.bytes_read() - bytes < 20 * u64::from(config.segment_bytes));
-    assert!(rig.disk.operations() - operations < 250);
-    assert_eq!(rig.files().len(), 100);
-}
-
-#[test]
-fn a_header_far_beyond_the_end_still_shows_damage() {
-    let config = Config { segment_bytes: 2 * SEGMENT_BYTES, ..config() };
-    let mut rig = Rig::with(0, config);
-    rig.log.grow_to(20 * u64::from(config.segment_bytes));
-    rig.settle();
-    // No label is written from here on, so only headers tell how far the log was durable.
-    while rig.force(3000).segment < 10 {}
-    let zeros = vec![0; (config.segment_bytes - LABEL_BYTES) as usize];
-    (1..10).for_each(|file| rig.disk.write(file, LABEL_BYTES.into(), &zeros).unwrap());
-    assert!(is_damaged(&rig.disk));
 }
 
 #[test]
@@ -281,25 +231,6 @@ fn a_full_disk_shows_early_loses_nothing_and_passes() {
     rig.restart().unwrap();
 }
 
-/// It needs no further file, but how much its host accepts depends on how many it could have.
-#[test]
-fn a_log_notices_that_its_quota_is_raised() {
-    let mut rig = Rig::new(0);
-    let quota_bytes = 12 * u64::from(SEGMENT_BYTES);
-    rig.disk.set_capacity(Some(quota_bytes));
-    rig.disk.hide_capacity();
-    while !rig.log.is_short_of_space() {
-        rig.force(3000);
-    }
-    rig.release_below(*rig.log.segments().end());
-    (0..40).for_each(|_| rig.rest());
-    assert!(!rig.log.is_short_of_space() && rig.log.capacity_bytes() == Some(quota_bytes));
-    rig.disk.set_capacity(Some(10 * quota_bytes));
-    (0..40).for_each(|_| rig.rest());
-    assert!(rig.log.capacity_bytes() > Some(quota_bytes));
-    assert_eq!(rig.files().len(), 5);
-}
-
 #[test]
 fn releasing_segments_ends_a_shortage() {
     let mut rig = Rig::new(0);
@@ -316,7 +247,7 @@ fn releasing_segments_ends_a_shortage() {
 fn a_label_that_names_the_end_does_not_interrupt_a_shortage() {
     let mut rig = Rig::new(0);
     rig.disk.set_capacity(Some(8 * u64::from(SEGMENT_BYTES)));
-    rig.log.set_reserve(8 * u64::from(SEGMENT_BYTES), 0);
+    rig.log.set_reserve(8 * u64::from(SEGMENT_BYTES));
     rig.force(100);
     for _ in 0..50 {
         assert!(rig.log.is_short_of_space(), "at {:?}", rig.now);

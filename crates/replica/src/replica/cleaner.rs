@@ -30,6 +30,10 @@ const SLACK_SEGMENTS: u64 = 3;
 /// The least that a sweep must hope to win back.
 const SWEEP_SEGMENTS_MIN: u64 = 1;
 
+/// About what a full disk needs besides its records: the reserve, the segment that is being written, and
+/// garbage that is not worth a sweep.
+pub const WORKING_SEGMENTS: u64 = 5;
+
 /// How much of an index one turn may search.
 const SEARCH_RECORDS_MAX: usize = 8192;
 
@@ -38,12 +42,6 @@ const GROWTH_PER_SAVE: u64 = 4;
 
 /// The least time from a write to the save that covers it.
 const SAVE_DELAY: Duration = Duration::from_secs(1);
-
-/// A large save is planned long ahead, but its spares are made so long before it is due.
-const SPARES_LEAD: Duration = Duration::from_millis(100);
-
-/// A log that has grown by this much since the save was planned makes them at once: it may soon fill its disk.
-const BUSY_SEGMENTS: u64 = 4;
 
 /// Large ledgers are saved less often, so that saves write at most 250 kB a second.
 const SAVE_MICROS_PER_BYTE: u64 = 4;
@@ -78,26 +76,6 @@ struct NextSave {
     rides_at: Time,
     /// By then the log has been idle for long enough.
     alone_at: Time,
-    /// When its spares are to be made, unless they have been asked for. Until then they would only enlarge the log.
-    spares_at: Option<Time>,
-    /// The segment that was being written when it was planned.
-    planned_in: u64,
-}
-
-impl NextSave {
-    fn plan(groups: &[Group], turn: &Turn) -> Self {
-        let bytes = saved_bytes(groups, turn);
-        let segments = bytes / turn.disk.limits.frame_bytes as u64;
-        let micros = bytes.saturating_mul(SAVE_MICROS_PER_BYTE);
-        let micros = micros.max(segments.saturating_mul(SAVE_MICROS_PER_SEGMENT));
-        Self::after(Duration::from_micros(micros).max(SAVE_DELAY), turn)
-    }
-
-    fn after(delay: Duration, turn: &Turn) -> Self {
-        let (at, planned_in) = (turn.now + delay, *turn.disk.log.segments().end());
-        let spares_at = (delay > SAVE_DELAY).then(|| turn.now + (delay - SPARES_LEAD));
-        Self { rides_at: at, alone_at: at, spares_at, planned_in }
-    }
 }
 
 /// Cleaning all of the log, a segment at a time, since the disk is full. Only that shows how much of
@@ -183,10 +161,6 @@ impl Cleaner {
     }
 
     pub fn flush(&mut self, groups: &mut [Group], turn: &mut Turn) {
-        if let Some(save) = &mut self.next_save {
-            let is_growing = *turn.disk.log.segments().end() >= save.planned_in + BUSY_SEGMENTS;
-            save.spares_at.take_if(|at| *at <= turn.now || is_growing);
-        }
         self.set_reserve(groups, turn);
         // Nobody sends records to a learner unasked, or ever to a copy that is set aside.
         let is_whole = |group: &Group| group.is_learner() || !group.needs_holes();
@@ -239,34 +213,24 @@ impl Cleaner {
     }
 
     pub fn set_reserve(&self, groups: &[Group], turn: &mut Turn) {
-        let bytes = reserve(saved_from(groups), groups, turn);
-        let is_near = self.next_save.is_some_and(|it| it.spares_at.is_none());
-        let for_save = if is_near { room_for_a_save(groups, turn) } else { 0 };
-        turn.disk.set_reserve(bytes, for_save);
+        turn.disk.log.set_reserve(reserve(groups, turn));
     }
 
     pub fn is_busy(&self) -> bool {
         self.pass.is_some()
     }
 
-    /// Saves at once, if there is anything to save. False while the spares for that are being made.
-    pub fn save_now(&mut self, groups: &mut [Group], turn: &mut Turn) -> bool {
+    /// Saves at once, if there is anything to save.
+    pub fn save_now(&mut self, groups: &mut [Group], turn: &mut Turn) {
         self.plan_save(groups, turn);
         if self.next_save.is_some() {
             self.save(groups, turn);
         }
-        if self.next_save.is_none() {
-            return true;
-        }
-        self.set_reserve(groups, turn);
-        let more = room_for_a_save(groups, turn).saturating_sub(turn.disk.reserved_for_save);
-        !turn.disk.awaits_spares_for(more as usize)
     }
 
-    /// When an idle log is to make the spares for a save, or be saved or trimmed.
+    /// When an idle log is to be saved or trimmed.
     pub fn look_at(&self) -> Option<Time> {
-        let save_at = self.next_save.map(|it| it.spares_at.unwrap_or(it.alone_at));
-        save_at.or(self.trim_due.map(|(at, _)| at))
+        self.next_save.map(|it| it.alone_at).or(self.trim_due.map(|(at, _)| at))
     }
 
     /// True if anything has been written since the last call.
@@ -274,9 +238,16 @@ impl Cleaner {
         let has_written = turn.disk.take_news() && self.restart_segments.is_some();
         if has_written {
             self.trim_due = None;
-            let save = self.next_save.unwrap_or_else(|| NextSave::plan(groups, turn));
-            let alone_at = save.rides_at.max(turn.now + SAVE_DELAY);
-            (self.next_save, self.rests_with) = (Some(NextSave { alone_at, ..save }), None);
+            let first = || {
+                let bytes = saved_bytes(groups, turn);
+                let segments = bytes / turn.disk.limits.frame_bytes as u64;
+                let micros = bytes.saturating_mul(SAVE_MICROS_PER_BYTE);
+                let micros = micros.max(segments.saturating_mul(SAVE_MICROS_PER_SEGMENT));
+                turn.now + Duration::from_micros(micros).max(SAVE_DELAY)
+            };
+            let rides_at = self.next_save.map_or_else(first, |it| it.rides_at);
+            let alone_at = rides_at.max(turn.now + SAVE_DELAY);
+            (self.next_save, self.rests_with) = (Some(NextSave { rides_at, alone_at }), None);
         }
         has_written
     }
@@ -286,7 +257,8 @@ impl Cleaner {
         if disk.log.is_short_of_space() || disk.is_overloaded() || !has_room_to_save(groups, turn) {
             // The reserve must still grow with the ledgers.
             groups.iter_mut().for_each(|group| group.store.measure_ledger());
-            self.next_save = Some(NextSave::after(SAVE_DELAY, turn));
+            let later = turn.now + SAVE_DELAY;
+            self.next_save = Some(NextSave { rides_at: later, alone_at: later });
             return;
         }
         let is_busy = self.pass.is_some() || turn.disk.log.is_reading_back();
@@ -297,7 +269,6 @@ impl Cleaner {
         turn.disk.log.end_save(save);
         turn.disk.take_news();
         (self.next_save, self.rests_with) = (None, is_clean.then(|| live_bytes(groups, turn)));
-        self.set_reserve(groups, turn);
         turn.out.count("saves");
     }
 
@@ -345,12 +316,7 @@ impl Cleaner {
             self.pass = self
                 .continue_trim(groups, turn)
                 .or_else(|| horizon(&mut self.sweep, groups, turn))
-                .and_then(|horizon| affordable(horizon, groups, turn))
                 .map(|horizon| Pass::begin(horizon, groups, turn));
-        }
-        if self.pass.is_some() {
-            // It may have saved, and then needs no room for that any more.
-            self.set_reserve(groups, turn);
         }
         if self.wake_at(turn.disk).is_none_or(|due| due > turn.now) {
             return;
@@ -397,53 +363,21 @@ impl Cleaner {
     }
 }
 
-/// The room that the spares must hold for the cleaner's next save, if the last began in this segment. The garbage
-/// before that is won back without a save, so it is as good as a spare.
-fn reserve(saved_from: u64, groups: &[Group], turn: &Turn) -> u64 {
-    let (log, segment_bytes) = (&turn.disk.log, turn.disk.limits.frame_bytes as u64);
-    let records = |Group { store, .. }: &Group| match store.awaits_index() {
-        true => store.named_bytes() - store.saved_bytes(),
-        false => store.index.live_bytes(),
-    };
-    let records = groups.iter().map(records).fold(0, u64::saturating_add);
-    let until = saved_from.min(turn.disk.first_hole.unwrap_or(u64::MAX));
-    let garbage = (until.saturating_sub(*log.segments().start()) * segment_bytes)
-        .saturating_sub(log.footprint(records / 8).saturating_mul(9));
-    // Records that are not in an index yet may have to be copied at any time.
-    let unindexed = groups.iter().map(|group| group.store.unindexed_bytes() as u64).sum();
-    room_to_save(groups, turn).saturating_sub(garbage).max(unindexed)
+/// The room that one pass may need before it frees any: for a segment of records, for all that it
+/// saves with their frames, and for the last entries that were let in. A new log takes it at once, since
+/// others may fill the disk before the log has anything to clean.
+fn reserve(groups: &[Group], turn: &Turn) -> u64 {
+    turn.disk.limits.frame_bytes as u64 * 3 / 2 + room_to_save(groups, turn)
 }
 
-/// The segment in which the oldest snapshot begins that is still needed.
-fn saved_from(groups: &[Group]) -> u64 {
-    groups.iter().map(|group| group.store.saved_in).min().unwrap_or_default()
-}
-
-/// A pass stops short of the last save unless the spares hold another. One that cannot waits for them.
-fn affordable(horizon: u64, groups: &[Group], turn: &Turn) -> Option<u64> {
-    let log = &turn.disk.log;
-    if turn.disk.holds(room_to_save(groups, turn)) {
-        Some(horizon)
-    } else if saved_from(groups) > *log.segments().start() {
-        Some(horizon.min(saved_from(groups)))
-    } else {
-        (!turn.disk.awaits_spares_for(0)).then_some(horizon)
-    }
-}
-
-/// A frame that does not fit leaves up to a chunk unused at the end of each segment that the save fills.
+/// A frame that does not fit leaves the end of a segment unused.
 fn room_to_save(groups: &[Group], turn: &Turn) -> u64 {
-    let (bytes, limits) = (saved_bytes(groups, turn), turn.disk.limits);
-    bytes + bytes / limits.frame_bytes as u64 * limits.chunk_bytes as u64
+    saved_bytes(groups, turn) * 9 / 8
 }
 
 /// A save that wins nothing back must leave the reserve to the passes that do.
-fn room_for_a_save(groups: &[Group], turn: &Turn) -> u64 {
-    room_to_save(groups, turn) + reserve(*turn.disk.log.segments().end(), groups, turn)
-}
-
 fn has_room_to_save(groups: &[Group], turn: &Turn) -> bool {
-    !turn.disk.log.is_cramped(0) && turn.disk.holds(room_for_a_save(groups, turn))
+    !turn.disk.log.lacks_spares_for(room_to_save(groups, turn) as usize)
 }
 
 /// It must count all that a pass writes again, or each pass would leave enough to call for the next.
@@ -504,10 +438,7 @@ fn horizon(sweep: &mut Sweep, groups: &[Group], turn: &Turn) -> Option<u64> {
     let garbage = ((newest - oldest) * segment_bytes).saturating_sub(live);
     let worth_it = if disk.needs_room() {
         // As a rule, large records leave at most a quarter of each segment unused.
-        // A disk that takes no entries has nothing better to do.
-        let is_worth_it = (garbage >= live / 3 + segment_bytes
-            || sweep.goes_on(garbage, disk)
-            || disk.log.is_cramped(disk.limits.batch_bytes))
+        let is_worth_it = (garbage >= live / 3 + segment_bytes || sweep.goes_on(garbage, disk))
             && sweep.lap.goes_on((live, applied_entries(groups)), disk);
         // A pass takes room before it frees any. One after another, they could prolong the shortage.
         (is_worth_it && !disk.log.is_making_room(turn.now)).then_some(oldest + 1)

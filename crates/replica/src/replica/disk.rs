@@ -12,7 +12,7 @@ use bytes::Bytes;
 use prost::Message;
 use rustc_hash::FxHashMap;
 
-use super::{Seat, ends::EndKeeper, space::Bookings};
+use super::{Seat, ends::EndKeeper};
 use crate::{
     Fatal, Outbox, Time,
     log::{Location, LogEvent, SharedLog},
@@ -95,7 +95,6 @@ pub struct Disk {
     pub first_hole: Option<u64>,
     /// How many more bytes of records it could hold at the end of the last turn, if that is known.
     pub room: Option<u64>,
-    pub bookings: Bookings,
     /// How large the log could become, and since when the disk has said that it is less.
     pub capacity_bytes: Option<u64>,
     smaller_since: Option<Time>,
@@ -113,8 +112,6 @@ pub struct Disk {
     cramped_since: Option<Time>,
     /// The room beyond the reserve that somebody waits for.
     wanted_bytes: usize,
-    /// The part of the reserve that is for a save.
-    pub reserved_for_save: u64,
 }
 
 impl Disk {
@@ -127,7 +124,6 @@ impl Disk {
             log,
             first_hole: None,
             room: None,
-            bookings: Bookings::default(),
             synced,
             readings: FxHashMap::default(),
             last_token: 0,
@@ -139,7 +135,6 @@ impl Disk {
             ends: EndKeeper::default(),
             cramped_since: None,
             wanted_bytes: 0,
-            reserved_for_save: 0,
         }
     }
 
@@ -207,51 +202,16 @@ impl Disk {
         self.log.backlog_bytes() > 3 * self.limits.backlog_bytes
     }
 
-    /// Keeps room for a segment of the cleaner's copies, for the last entries that were let in, and `for_save`.
-    /// If the disk allows it, the spares hold `welcome` in place of the last.
-    pub fn set_reserve(&mut self, for_save: u64, welcome: u64) {
-        let bytes = self.reserve_with(for_save);
-        self.log
-            .set_reserve(bytes, self.reserve_with(welcome).max(bytes + self.wanted_bytes as u64));
-        self.reserved_for_save = for_save;
-    }
-
-    /// Whether the spares hold the reserve, if that had so much for saves.
-    pub fn holds(&self, for_save: u64) -> bool {
-        self.log.held_bytes() >= self.reserve_with(for_save)
-    }
-
-    fn reserve_with(&self, for_save: u64) -> u64 {
-        self.limits.frame_bytes as u64 * 3 / 2 + for_save
-    }
-
-    /// Whether it has room for so many bytes, but has yet to make the files. Promises do not wait for those.
-    /// If a flood of them has outrun the files, waiting is useless, and only cleaning keeps the log short.
-    pub fn awaits_spares_for(&self, bytes: usize) -> bool {
-        self.log.lacks_spares_for(bytes) && !self.log.is_cramped(bytes) && self.log.held_bytes() > 0
-    }
-
-    /// The same of the room that was asked for.
-    pub fn awaits_spares(&self) -> bool {
-        self.awaits_spares_for(self.wanted_bytes)
-    }
-
-    /// Whether the spares hold so many bytes. If not, more are made, or the cleaner frees some.
+    /// Whether there is room for so many bytes at once. If not, the cleaner makes it.
     pub fn ask_for_room(&mut self, bytes: usize) -> bool {
-        let is_held = !self.log.lacks_spares_for(bytes);
-        let is_asked = !is_held && !planted!("pull-waits-for-room");
-        self.wanted_bytes = if is_asked { self.wanted_bytes.max(bytes) } else { 0 };
-        is_held
+        if !planted!("pull-waits-for-room") {
+            self.wanted_bytes = self.wanted_bytes.max(bytes);
+        }
+        !self.log.is_cramped(bytes)
     }
 
     pub fn needs_room(&self) -> bool {
         self.log.is_short_of_space() || self.log.is_cramped(self.wanted_bytes)
-    }
-
-    /// Whether a start might write its promises into the reserve. A new log has yet to make its spares.
-    pub fn must_clean_first(&self) -> bool {
-        let (oldest, newest) = self.log.segments().into_inner();
-        self.log.is_cramped(0) || self.log.lacks_spares_for(0) && oldest < newest
     }
 
     /// Whether the cleaner can win nothing back before the records of a hole are fetched.
@@ -273,7 +233,7 @@ impl Disk {
             self.ends.write(&mut self.log);
         }
         self.log.flush(now, out);
-        if !self.log.lacks_spares_for(self.wanted_bytes) {
+        if !self.log.is_cramped(self.wanted_bytes) {
             self.wanted_bytes = 0;
         }
         let [now_bytes, known] =
@@ -310,8 +270,7 @@ impl Disk {
     pub fn bulk_at(&self) -> Option<Time> {
         let bytes = || self.bulk_steps.iter().map(|&(_, bytes)| bytes).sum::<usize>();
         let has_turn = self.bulk_steps.len() < 2 || 2 * bytes() < self.log.backlog_bytes();
-        // It stops for the spares before the entries have to.
-        (has_turn && !self.awaits_spares_for(self.limits.frame_bytes / 2)).then_some(self.bulk_at)
+        has_turn.then_some(self.bulk_at)
     }
 
     pub fn note_bulk(&mut self, now: Time, bytes: usize, last_frame: Location) {

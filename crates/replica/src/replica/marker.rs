@@ -132,7 +132,7 @@ impl Replicas {
         }
         let recalled = Recalled { marker: marker.cloned(), is_replacement, old };
         self.cleaner.set_reserve(&self.groups, turn);
-        if turn.disk.must_clean_first() && !is_behind && recalled.old.is_empty() {
+        if turn.disk.log.is_cramped(0) && !is_behind && recalled.old.is_empty() {
             turn.out.count("starts_put_off");
             self.put_off = Some(recalled);
         } else {
@@ -143,7 +143,7 @@ impl Replicas {
 
     /// Starts the replicas once the disk has room, or the cleaner can win none back.
     pub(super) fn start_if_cleaned(&mut self, now: Time, out: &mut Outbox) {
-        let must_wait = self.is_cleaning(now) && self.shared.disk.must_clean_first();
+        let must_wait = self.is_cleaning(now) && self.shared.disk.log.is_cramped(0);
         if let Some(recalled) = self.put_off.take_if(|_| !must_wait) {
             self.start_replicas(now, recalled, out);
         }

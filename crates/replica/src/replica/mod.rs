@@ -27,7 +27,6 @@ mod quorums;
 pub mod reopening;
 mod rosters;
 mod scrubber;
-mod space;
 mod store;
 mod turn;
 mod ward;
@@ -286,6 +285,35 @@ impl Replicas {
         self.unchecked.is_empty() && members.all(|group| is_good(group, &self.shared.disk))
     }
 
+    /// The disk has refused more room.
+    pub fn is_short_of_space(&self) -> bool {
+        self.shared.disk.log.is_short_of_space()
+    }
+
+    /// How many more bytes of this host's records fit on its own disk and on those of a majority, once
+    /// their garbage is won back.
+    pub fn room_for_records(&self) -> u64 {
+        self.room_on_disk().unwrap_or(u64::MAX).min(self.groups[OWN].room_on_guardians())
+    }
+
+    /// The same, of the guardian that has the least.
+    pub fn least_room_on_guardians(&self) -> u64 {
+        self.groups[OWN].least_room()
+    }
+
+    /// The same, of this host's own disk.
+    pub fn room_on_disk(&self) -> Option<u64> {
+        let disk = &self.shared.disk;
+        let records: u64 = self.groups.iter().map(|group| group.store.index.live_bytes()).sum();
+        let overhead = cleaner::WORKING_SEGMENTS * disk.limits.frame_bytes as u64;
+        Some(disk.capacity_bytes?.saturating_sub(disk.log.footprint(records) + overhead))
+    }
+
+    /// The size of the spare files in which the log keeps its reserve after a shortage.
+    pub fn surplus_spare_bytes(&self) -> u64 {
+        self.shared.disk.log.surplus_spare_bytes()
+    }
+
     /// The disk hangs or is full, and has taken all the entries that it can.
     pub fn is_blocked(&self, now: Time) -> bool {
         self.shared.disk.is_blocked(now)
@@ -365,9 +393,9 @@ impl Replicas {
         self.cleaner.flush(&mut self.groups, turn);
         self.scrubber.flush(&self.groups, &mut self.shared.turn(now, out));
         self.start_if_cleaned(now, out);
-        self.take_stock(now);
         self.shared.disk.flush(now, out);
         self.drain_disk(now, out);
+        self.shared.disk.room = self.room_on_disk();
         self.note_marks();
         self.shared.quiet = (is_steady && !self.shared.disk.needs_room()).then(|| self.quiet(now));
     }
@@ -432,7 +460,6 @@ impl Replicas {
             self.scrubber.look_at(),
             self.witnessing.look_at(),
             self.shared.disk.sync_at(),
-            self.shared.disk.bookings.lapse_at(),
             self.shared.disk.log.mark_at(),
         ])
     }
@@ -440,10 +467,10 @@ impl Replicas {
     /// Before a stop, in place of [`Self::flush`]: saves, and has a label name the log's end. True once
     /// that is done.
     pub fn come_to_rest(&mut self, now: Time, out: &mut Outbox) -> bool {
-        let is_saved = self.cleaner.save_now(&mut self.groups, &mut self.shared.turn(now, out));
+        self.cleaner.save_now(&mut self.groups, &mut self.shared.turn(now, out));
         let is_at_rest = self.shared.disk.log.hurry_to_rest();
         self.shared.disk.flush(now, out);
-        is_saved && is_at_rest
+        is_at_rest
     }
 
     /// When [`Self::flush`] must be called at the latest, for work that is under way.

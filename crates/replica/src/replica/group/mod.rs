@@ -98,8 +98,6 @@ pub struct Group {
     post: Post,
     /// By seat, how many more bytes of records the others last said that their disks could hold.
     rooms: Vec<u64>,
-    /// For how much of the ward's booking each guardian has said that it has files.
-    pub booked: Vec<u64>,
     /// The leader whose entries it has dropped because its disk was behind.
     shed_from: Option<Seat>,
 
@@ -151,7 +149,6 @@ impl Group {
             node,
             post: Post::new(store.written),
             rooms: vec![u64::MAX; members.len()],
-            booked: vec![0; members.len()],
             shed_from: None,
             backfill: None,
             branches: Branches::new(members.len()),

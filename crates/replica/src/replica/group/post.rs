@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Fatal, Outbox, Output,
     log::Location,
-    replica::{Event, Seat, Turn, WARD, space::BOOKINGS_SINCE},
+    replica::{Event, Seat, Turn},
 };
 
 /// Beyond this a message is dropped, as the network might have.
@@ -90,9 +90,6 @@ impl Group {
         let frame = self.frame_promised_by(&body);
         let Some(to) = self.host_in(to) else { return };
         let way = self.post.detours.choose_way(turn.now, to, &body);
-        let room = turn.disk.room.filter(|_| matches!(body, Body::Appended(_) | Body::Polled(_)));
-        let (group, bookings) = (self.store.group, &turn.disk.bookings);
-        let booked = if self.seat == WARD { bookings.of(group) } else { bookings.held_for(group) };
         // Stamped now, so that an answer to one incarnation never passes for one to the next.
         let message = GroupMessage {
             group: self.store.group,
@@ -103,8 +100,7 @@ impl Group {
             seal: turn.directory.seal_of(self.store.group),
             shut_outs: turn.directory.shut_outs().filter(|_| self.store.has_handover()),
             ward_in_service: self.store.promises.ward_in_service,
-            room: room.map(|it| bookings.left_for(self.store.group, it)),
-            booked: booked.filter(|_| turn.directory.map.protocol() >= BOOKINGS_SINCE),
+            room: turn.disk.room.filter(|_| matches!(body, Body::Appended(_) | Body::Polled(_))),
             lost_term: self.witness.lost_term.filter(|_| matches!(body, Body::Appended(_))),
             pass_to: None,
             passed_on: None,

@@ -104,10 +104,7 @@ impl Group {
             return;
         };
         let (holder, id) = (pull.holder, pull.id);
-        if turn.disk.awaits_spares() {
-            pull.awaited_until = turn.now + PULL_INTERVAL;
-            return;
-        } else if turn.disk.log.is_cramped(0) && !hopes_for_a_tail {
+        if turn.disk.log.is_cramped(0) && !hopes_for_a_tail {
             pull.awaited_until = turn.now + PART_PATIENCE;
             return self.ask_if_hole_can_go(holder, turn);
         }
@@ -131,13 +128,6 @@ impl Group {
             |it: &&mut Pull| (it.holder, it.id, it.assembly.offset()) == (from, id, part.offset);
         let Some(pull) = self.copying.pull.as_mut().filter(is_awaited) else { return };
         (pull.requests, pull.awaited_until) = (0, Time::default());
-        // The copy is written all at once. Until spares hold that, this part counts as lost.
-        let bytes = (part.whole_len as usize)
-            .saturating_mul(2)
-            .saturating_sub(turn.disk.limits.frame_bytes / 2);
-        if turn.disk.awaits_spares_for(bytes) && !turn.disk.ask_for_room(bytes) {
-            return;
-        }
         if let Some(copy) = pull.assembly.add(&part).and_then(|whole| LogCopy::decode(whole).ok()) {
             self.finish_pull(from, copy, turn);
         }
@@ -150,7 +140,7 @@ impl Group {
             recovery.note_copy(holder, consensus::end_of(tail), turn.now);
         }
         // The reserve allows for a few entries.
-        let (bytes, allowed) = (self.room_for(&copy, turn), turn.disk.limits.frame_bytes / 2);
+        let (bytes, allowed) = (self.room_for(&copy), turn.disk.limits.frame_bytes / 2);
         let pays_for_itself = |turn: &Turn| {
             allowed.checked_sub(bytes).is_some_and(|left| !turn.disk.log.is_into_reserve(left))
                 && self.freed_by(&copy) >= turn.disk.limits.frame_bytes as u64
@@ -185,14 +175,13 @@ impl Group {
     }
 
     /// What it takes to adopt a log. A pass of the cleaner may have to write the new entries again.
-    fn room_for(&self, LogCopy { tail, snapshot }: &LogCopy, turn: &Turn) -> usize {
+    fn room_for(&self, LogCopy { tail, snapshot }: &LogCopy) -> usize {
         let entries = (tail.after.index.saturating_add(1)..u64::MAX).zip(&tail.entries);
         let new = entries.filter(|&(index, it)| !self.node.has(Position { term: it.term, index }));
         let bytes: usize = new.map(|(_, entry)| entry.batch.len()).sum();
         let snapshot = snapshot.as_ref().filter(|_| !self.node.has(tail.after));
-        let installed = snapshot.and_then(|it| {
-            Some(self.store.install_bytes(it, &Ledger::decode(it.ledger.clone())?, turn.disk))
-        });
+        let installed = snapshot
+            .and_then(|it| Some(self.store.install_bytes(it, &Ledger::decode(it.ledger.clone())?)));
         2 * bytes + installed.unwrap_or(0)
     }
 

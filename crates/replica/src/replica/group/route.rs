@@ -17,8 +17,6 @@ use crate::{
 impl Group {
     pub fn handle_message(&mut self, from: HostId, message: GroupMessage, turn: &mut Turn) {
         let (epoch, room, lost_term) = (message.epoch(), message.room, message.lost_term);
-        // No checkpoint is much larger than the records that it replaces.
-        let booked = message.booked().min(2 * self.store.index.live_bytes());
         let GroupMessage { term, incarnations, end, ward_in_service, body: Some(body), .. } =
             message
         else {
@@ -47,9 +45,7 @@ impl Group {
             }
             self.election.note_heard(from, term);
             if matches!(body, Body::Appended(_) | Body::Polled(_)) {
-                (self.rooms[from], self.booked[from]) = (room.unwrap_or(u64::MAX), booked);
-            } else if from == WARD {
-                turn.disk.bookings.note(turn.now, self.store.group, booked);
+                self.rooms[from] = room.unwrap_or(u64::MAX);
             }
             if matches!(body, Body::Appended(_)) && term == self.node.term() {
                 self.note_memory(from, end, lost_term);

@@ -80,7 +80,7 @@ pub struct Store {
     /// By index, the entries that were [salvaged](salvage) from beyond a hole and do not fit yet.
     loose: BTreeMap<u64, Entry>,
     /// Before this segment, recovery needs only records.
-    pub saved_in: u64,
+    saved_in: u64,
     snapshot_bytes: usize,
     promises_bytes: usize,
     /// That of the promises as they were last written.
@@ -216,19 +216,12 @@ impl Store {
 
     /// The part of both which is not the servers' records.
     pub fn saved_bytes(&self) -> u64 {
+        let ledger_bytes = self.snapshot_bytes + self.ledger.held().bytes();
+        let unapplied_bytes = self.unapplied_bytes + self.unapplied.len() * FRAMING_BYTES;
+        let entry_bytes = unapplied_bytes + self.spare_bytes() + self.loose_bytes();
         let fixed_bytes =
             if planted!("promises-are-garbage") { 0 } else { self.promises_bytes + OVERHEAD_BYTES };
-        (self.ledger_bytes() + fixed_bytes + self.unindexed_bytes()) as u64
-    }
-
-    pub fn ledger_bytes(&self) -> usize {
-        self.snapshot_bytes + self.ledger.held().bytes()
-    }
-
-    /// The size of the entries that are not applied, and of records from such entries.
-    pub fn unindexed_bytes(&self) -> usize {
-        let unapplied_bytes = self.unapplied_bytes + self.unapplied.len() * FRAMING_BYTES;
-        unapplied_bytes + self.spare_bytes() + self.loose_bytes()
+        (ledger_bytes + fixed_bytes + entry_bytes) as u64
     }
 
     /// The last entry that is durable here, unless it is applied already.
@@ -411,16 +404,15 @@ impl Store {
         }
     }
 
-    /// The room that [`Self::install`] takes beyond what the cleaner's reserve has for a save. It is as good as one.
-    pub fn install_bytes(&self, snapshot: &Snapshot, ledger: &Ledger, disk: &Disk) -> usize {
+    /// The room that [`Self::install`] takes besides the snapshot, beyond what the cleaner's reserve has
+    /// for the entries that it gives up.
+    pub fn install_bytes(&self, snapshot: &Snapshot, ledger: &Ledger) -> usize {
         let bytes = |records: Vec<Data>| -> usize {
             records.iter().map(|data| data.encoded_len() + OVERHEAD_BYTES).sum()
         };
         let (copies, spares) = self.records_to_keep(snapshot, ledger);
-        let parts = snapshot.encoded_len().div_ceil(disk.limits.chunk_bytes);
-        let records = bytes(copies) + 2 * bytes(spares) + self.spare_bytes() + self.loose_bytes();
-        (snapshot.encoded_len() + parts * FRAMING_BYTES + records)
-            .saturating_sub(disk.reserved_for_save as usize)
+        let written = bytes(copies) + 2 * bytes(spares) + self.spare_bytes();
+        written.saturating_sub(self.unapplied_bytes)
     }
 
     /// The records in its entries that this ledger names: those that are surely the same, and the others.
