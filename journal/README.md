@@ -99,7 +99,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Scans](store-scans.md) | How does a scan keep phantoms out, and how are values kept in order? | Ranges whose waits are put in terms of keys, over a B-tree with packed leaves |
 | [Idempotent requests and events](store-requests.md) | Where do they live, and how does a caller reach them? | Under reserved keys, by calls that the store answers itself |
 | [Counters](counters.md) | How can many transactions update one key at once, within a bound? | By escrow: adds share a lock, and wait only when the bound makes their answer depend on others |
-| [Reserving space](reserving-space.md) | How does a full disk clear by itself? | A log makes its files before each promise, and has no fixed size |
+| [Reserving space](reserving-space.md) | How does a full disk clear by itself? | **Taken back.** Files made before each promise ended four bugs, and left other disks full for good |
 | [Large stores](large-stores.md) | How is a large store away for less time? | It keeps its values over its daemon's restart, and a standby takes over from a replay |
 
 ## Deadlocks

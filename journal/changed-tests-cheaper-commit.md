@@ -92,6 +92,8 @@ The knot tests keep every limit and assertion. The model's safety check keeps it
   They were found by a search, not by reading every test. A test with little data still replays what follows its store's last force.
 
 ## Reserved space
+[This change was taken back](reserving-space.md), and its tests with it. They, their expected failures and the judge `Rest` are as they were before.
+
 | test | change | as strict? |
 | --- | --- | --- |
 | `Rest` | The allowance for spares under a quota is gone | Stricter: the bound of `f5844a5e`, apart from the outcomes' allowance, which is untouched |

@@ -10,7 +10,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
 |  | [Calls that are made in turn are vetoed as parallel if a third is outstanding meanwhile](calls-in-turn-beside-a-slow-one-are-vetoed.md) | open |
-|  | [A server that has not said its size can be asked for a checkpoint that does not fit](checkpoint-of-unknown-size-is-not-booked.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
@@ -28,6 +27,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
+| H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
@@ -41,6 +41,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
+|  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
 |  | [Wiping a survivor just after `fleet reopen` can stall the group](survivor-wiped-in-the-next-epoch.md) | open |
 |  | [A disk that suddenly has no more room can keep its host closed, if the log's ledgers are larger than its spares](trim-was-skipped-or-too-short.md) | open |
@@ -546,7 +547,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](newcomer-pulls-starve-its-own-commits.md) | fixed |
 |  | [After a reopening, two lost disks were rebuilt from one that was old](newcomers-trusted-an-old-survivor.md) | fixed |
 |  | [A service did not fail over from a crash loop or a full disk](no-failover-from-a-crash-loop.md) | fixed |
-| H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | fixed |
 |  | [On a full disk, a last file that was cut short was not mended from its mirror](no-room-to-mend.md) | fixed |
 |  | [The example clients take a proxy's error for the gateway's](node-client-misses-a-lost-response.md) | fixed |
 |  | [The Node client's `transact` runs its work again after that work has committed](node-transact-repeats-a-commit.md) | fixed |
@@ -1013,7 +1013,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A slow user directory froze a host during a reload](slow-user-lookup-freezes-a-host.md) | fixed |
 |  | [A network so full that polls took a second started no slow start](slowest-polls-were-no-sign.md) | fixed |
 |  | [Many small calls for a large value exhaust a server's memory](small-calls-exhaust-a-stores-memory.md) | fixed |
-|  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | fixed |
 | H3 | [Hosts with small disks stayed full at rest](small-disks-stayed-full-at-rest.md) | fixed |
 |  | [In a fleet of five, `status` and the manual advised a `fleet reopen` that is refused](small-fleet-is-told-to-reopen.md) | fixed |
 | H1 | [A fleet of six hosts or fewer whose network was full stayed down under its usual load](small-fleet-on-a-full-network.md) | fixed |
