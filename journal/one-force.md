@@ -1,7 +1,7 @@
 # One force
 
 A commit now survives a machine that is reverted with its memory, and waits for one force. At 40 hosts its p99 fell from 16 to 20 s to 65 to 140 ms.
-**That misses the target**, which is twice the 7 ms of the unsafe `7223469`. [The manual](../docs/commit.md) has the protocol, and [the benchmarks](../docs/benchmarks.md#the-commit-of-020) the figures.
+**That misses the target**, which is twice the 7 ms of the unsafe `7223469`. [The manual](../docs/commit.md) has the protocol, and [the benchmarks](benchmarks-of-0.2.0.md) the figures.
 
 ## The problem
 A reverted machine forgets locks that it granted and replies that it sent. `a3d0c0d2` survived that by [forcing a pledge before every message](two-histories.md) and [polling before every call](old-copies.md).

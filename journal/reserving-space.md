@@ -9,6 +9,8 @@
 | Redo counted towards what a server may have on its way to the disks | While disks hung, 4 MiB of redo also held back that server's reports of waits, and so hid a cycle. Before, that took 17 MiB |
 | Checkpoints of unknown size | They booked nothing, and could still fail to fit |
 
+The second seed was traced. A pass ends by writing each changed replica's promises again, and the reserve no longer held room for those. [A patch](reserving-space-promises.patch) passes both seeds, but has not met the others. A next try should count those promises always.
+
 It also mended three things, which have not been tried on the code that stays: a raised quota can go unnoticed, a store at its largest size can be refused for good, and one transaction's redo can delay its host's other decisions.
 
 ## The problem
