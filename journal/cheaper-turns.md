@@ -3,6 +3,8 @@
 Passing over idle parts and reusing buffers saves 7% of a daemon's CPU with the defaults, and 3% at saturation. We had hoped for twice that.
 What is left is spread so evenly that only the compiler, the allocator and fewer packets can take much of it.
 
+**Taken together with the other changes of the same time, the plain build is no cheaper than 0.3.0's:** 232 to 236 commits per core-second at 40 hosts, against 235 to 238, in alternating runs. The extra packets for hot locks and the new parts probably took the gain. That was not traced.
+
 ## The problem
 A transaction cost the daemons 4.75 ms, on twelve hosts with six replicas, where `7223469` took 2.0. It takes 39 turns, 166 system calls, 1,300 allocations and about 2,000,000 instructions, and copies 780 KB.
 A third of those instructions looked for work. Every turn flushed a dozen parts, six groups and the cleaner, asked 18 timers and rebuilt the marker.

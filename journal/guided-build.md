@@ -11,7 +11,7 @@ So what helps is whatever makes the code and its memory smaller in the caches. I
 | the code in huge pages | −4%, from +1 to −6 | −10% |
 
 ## The guided build
-`scripts/release` builds with counters, runs five small clusters, and builds again. [The benchmarks](../docs/benchmarks.md) have what it gains.
+`scripts/release` builds with counters, runs five small clusters, and builds again. [In the benchmarks](../docs/benchmarks.md) it gives 13% more commits per core-second at 40 hosts, and 20% with the word on rollbacks. It took 21 minutes on 32 cores, beside two other builds.
 
 - **No profile is checked in.** Its names hold the crates' hashes, so it would go stale without a sign.
 - **The processes are killed,** and a killed process writes no profile. We could have taught every service and the local cluster to exit. LLVM's continuous mode keeps the counters in a mapped file instead, and needs no code. It gives up the profile of indirect calls, which must be turned off by name: otherwise every file counts as truncated.
