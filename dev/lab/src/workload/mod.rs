@@ -6,6 +6,7 @@
 mod bursts;
 mod convoys;
 mod keys;
+mod one_key;
 mod shape;
 
 use std::{
@@ -52,6 +53,10 @@ pub struct Workload {
     /// Updates a second that the hottest key gets, if the rate allows
     #[arg(long, default_value_t = 50.0, value_parser = positive)]
     pub hottest_rate: f64,
+    /// In place of the mix: each transaction updates the same key, and one or two cold ones on other
+    /// hosts. All hosts have as many owners
+    #[arg(long, conflicts_with_all = ["hottest_rate", "ordered", "serial", "depth"])]
+    pub one_hot_key: bool,
     /// Take locks one at a time and in one order, so that no deadlock can form
     #[arg(long)]
     pub ordered: bool,
@@ -109,6 +114,7 @@ impl Workload {
             standbys: 0,
             ramp: 0,
             hottest_rate: 50.0,
+            one_hot_key: false,
             ordered: false,
             serial: false,
             plans: false,
@@ -128,7 +134,8 @@ impl Workload {
     pub fn header(&self) -> Header {
         let state = |index| if index % 3 == 2 { State::Volatile } else { State::Recoverable };
         let form = if self.plans { " as plans" } else { "" };
-        let name = format!("standard mix{form}, {} a second, seed {}", self.rate, self.seed);
+        let mix = if self.one_hot_key { "one hot key" } else { "standard mix" };
+        let name = format!("{mix}{form}, {} a second, seed {}", self.rate, self.seed);
         let service = |index| Service {
             standbys: (index == 0 && self.standbys > 0).then_some(self.standbys),
             ..Service::new(format!("s{index}"), state(index))
@@ -141,6 +148,11 @@ impl Workload {
         if service == 0 { host - host % (self.standbys + 1) } else { host }
     }
 
+    /// How often the hot keys have moved by then.
+    fn moves_by(&self, at_us: u64) -> u64 {
+        self.hot_keys_move.map_or(0, |seconds| (at_us as f64 / 1e6 / seconds) as u64)
+    }
+
     /// Every transaction, in order of time.
     pub fn transactions(&self) -> Transactions {
         self.transactions_from(0..self.hosts)
@@ -149,10 +161,14 @@ impl Workload {
     /// The transactions that are born on `hosts`, in order of time.
     pub fn transactions_from(&self, hosts: impl IntoIterator<Item = u16>) -> Transactions {
         let keys = Keys::new(self);
+        let share_of = |host| match self.one_hot_key {
+            true => 1.0 / f64::from(self.hosts),
+            false => keys.share_of(host),
+        };
         let birthplace = |host| Birthplace {
             host,
             rng: SmallRng::seed_from_u64(self.seed.rotate_left(32) ^ u64::from(host)),
-            gap_us_mean: 1e6 / (self.rate * keys.share_of(host)),
+            gap_us_mean: 1e6 / (self.rate * share_of(host)),
             ramp_us: f64::from(self.ramp) * 1e6,
             bursts: self.bursts,
             at_us: 0.0,
@@ -229,7 +245,10 @@ impl Iterator for Transactions {
         }
         let place = &mut self.birthplaces[index];
         let id = place.born * u64::from(self.workload.hosts) + u64::from(place.host);
-        let steps = shape::draw(&self.workload, &self.keys, place.host, at_us, &mut place.rng);
+        let steps = match self.workload.one_hot_key {
+            true => one_key::draw(&self.workload, at_us, &mut place.rng),
+            false => shape::draw(&self.workload, &self.keys, place.host, at_us, &mut place.rng),
+        };
         place.born += 1;
         *earliest = Reverse((place.advance(), index));
         let Workload { retries, plans: plan, .. } = self.workload;

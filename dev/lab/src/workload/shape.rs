@@ -29,8 +29,7 @@ pub fn draw(
     at_us: u64,
     rng: &mut SmallRng,
 ) -> Vec<Step> {
-    let moves = workload.hot_keys_move.map_or(0, |seconds| (at_us as f64 / 1e6 / seconds) as u64);
-    let mut ops = draw_ops(workload, keys, birth, moves, rng);
+    let mut ops = draw_ops(workload, keys, birth, workload.moves_by(at_us), rng);
     match workload.ordered {
         true => ops.sort_by_key(|op| (op.host, op.service, op.key.clone())),
         false => ops.shuffle(rng),

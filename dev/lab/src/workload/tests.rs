@@ -150,3 +150,21 @@ fn even_the_smallest_clusters_get_a_valid_trace() {
         assert_eq!(Trace::read(&file[..]).unwrap(), workload.trace().collect());
     }
 }
+
+#[test]
+fn one_hot_key_is_updated_by_all_with_cold_keys_elsewhere() {
+    let workload =
+        Workload { one_hot_key: true, plans: true, ..Workload::new(6, 3, 6000.0, 2.0, 1) };
+    let (mut births, mut calls) = ([0.0; 6], 0.0);
+    for transaction in workload.transactions() {
+        let ops = transaction.planned_ops().unwrap();
+        let (hot, cold) = ops.split_last().unwrap();
+        assert_eq!((hot.host, hot.service, hot.key.as_str()), (0, 0, "hot0"));
+        assert!((1..=2).contains(&cold.len()) && ops.iter().all(|op| op.delta.is_some()));
+        assert_eq!(ops.iter().map(|op| op.host).collect::<HashSet<_>>().len(), ops.len());
+        births[usize::from(transaction.from)] += 1.0;
+        calls += ops.len() as f64;
+    }
+    births.iter().for_each(|&born| assert_near(born, 2000.0, 0.1));
+    assert_near(calls, 2.5 * 12_000.0, 0.05);
+}
