@@ -29,6 +29,7 @@ mod link;
 pub mod locks;
 mod owner;
 pub mod server;
+pub mod snapshot;
 pub mod store;
 mod token;
 

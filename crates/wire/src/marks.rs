@@ -23,6 +23,8 @@ bitflags::bitflags! {
         const CROWDED = 512;
         /// Its parallel calls have raced in an earlier try, so its owner and handlers make them one by one.
         const HAS_RACED = 2048;
+        /// It is a snapshot. Unlike the others, this mark decides what the transaction sees.
+        const SNAPSHOT = 1 << 20;
         /// It is a retry that has waited in a lock's line until its turn came.
         const INVITED = 1 << 16;
     }

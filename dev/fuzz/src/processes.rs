@@ -166,7 +166,10 @@ impl Store {
             _ => {}
         }
         while let Some(hurdle) = self.machine.poll_cleared() {
-            let (Hurdle::Lock(txn, _) | Hurdle::Log(txn) | Hurdle::Call(txn, _)) = hurdle;
+            let (Hurdle::Lock(txn, _)
+            | Hurdle::Log(txn)
+            | Hurdle::Call(txn, _)
+            | Hurdle::Snapshot(txn)) = hurdle;
             let cleared: Vec<_> = self.waiting.extract_if(.., |invoke| invoke.txn == txn).collect();
             requests.extend(cleared.into_iter().flat_map(|invoke| self.serve(now, invoke)));
         }

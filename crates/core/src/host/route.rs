@@ -117,6 +117,10 @@ impl Host {
                 return Ok(());
             }
         }
+        if let Some(refusal) = crate::txn::refusal_for_snapshot(cx, &request) {
+            cx.notify(session, refusal);
+            return Ok(());
+        }
         if self.plans.take_request(&mut cx.out, txns, session, &mut request) {
             return Ok(());
         }

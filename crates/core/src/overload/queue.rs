@@ -151,6 +151,7 @@ impl Request {
         let mut marks = Marks::empty();
         marks.set(Marks::CAN_YIELD, self.begin.can_yield());
         marks.set(Marks::HAS_RACED, self.begin.has_raced());
+        marks.set(Marks::SNAPSHOT, self.begin.is_snapshot());
         marks.set(Marks::RETRY, self.begin.age.is_some());
         marks.set(Marks::BACKLOG, self.is_old(now));
         marks.set(Marks::INVITED, self.line == Line::Invited);

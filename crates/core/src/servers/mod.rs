@@ -43,6 +43,7 @@ pub(crate) struct Server {
     pub style: Style,
     pub can_bequeath: bool,
     pub can_interrupt: bool,
+    pub gives_snapshots: bool,
     pub coordinator_log: bool,
     pub marks_cuts: bool,
     pub takes_previews: bool,
@@ -271,6 +272,7 @@ impl Servers {
         (server.style, server.ends_can_wait) = (attach.style(), attach.ends_can_wait());
         (server.can_bequeath, server.can_interrupt) =
             (attach.can_bequeath(), attach.can_interrupt());
+        server.gives_snapshots = attach.gives_snapshots();
         server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
         (server.marks_cuts, server.takes_previews) = (attach.marks_cuts(), attach.takes_previews());
         server.takes_bookmarks = attach.takes_bookmarks();

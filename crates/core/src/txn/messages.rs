@@ -188,13 +188,17 @@ impl Manager {
             self.bearers.turn_away(cx, call.redeems, already_ended());
         }
         let (kind, service) = (call.kind(), (cx.config.host, call.service));
+        let working = self.table.say_who_works(cx, txn, &service, &call.payload);
         match call.redeems {
             Some(id) if !is_doomed => self.call_bearer(cx, txn, caller, id),
             _ => drop(self.step(cx, txn, |it, cx, shared| match kind {
                 _ if is_doomed && !planted!("doomed-call-runs") => {
                     it.handle_doom(cx, shared, Some(caller))
                 }
-                CallKind::Plain => it.call(cx, shared, caller, service, Some(call.payload)),
+                CallKind::Plain => match working {
+                    Some(reply) => it.answer_for_host(cx, shared, caller, reply),
+                    None => it.call(cx, shared, caller, service, Some(call.payload)),
+                },
                 CallKind::Last => it.call(cx, shared, caller, service, None),
                 CallKind::Confirm => {
                     it.handle_confirmation(cx, shared, (from, caller), call.confirms, call.audit)

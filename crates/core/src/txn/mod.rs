@@ -39,6 +39,7 @@ mod proofs;
 mod recovery;
 mod requests;
 mod shared;
+mod snapshots;
 mod stop;
 mod table;
 mod waiver;
@@ -54,7 +55,7 @@ use self::{
     batching::Batching, branch::Branch, calls::tokens::Bearers, causes::not_open,
     coordinator::owner::Owner, recovery::forget::Forgetter, shared::Shared,
 };
-pub(crate) use self::{shared::Event, table::Table};
+pub(crate) use self::{shared::Event, snapshots::refusal_for_snapshot, table::Table};
 use crate::{
     SessionId, Time,
     context::{LogHealth, TxnContext},

@@ -217,9 +217,14 @@ impl Manager {
             cx.refuse(session, tag, format!("there is no host {host}"));
         } else if let Some(caller) = self.admit_caller(cx, txn, session, tag, within) {
             self.draw_receipt(cx, txn, session, within);
+            let service = (host, service);
+            let working = self.table.say_who_works(cx, txn, &service, &payload);
             self.step(cx, txn, |it, cx, shared| {
                 it.expect_call(&tasks);
-                it.call(cx, shared, caller, (host, service), Some(payload))
+                match working {
+                    Some(reply) => it.answer_for_host(cx, shared, caller, reply),
+                    None => it.call(cx, shared, caller, service, Some(payload)),
+                }
             });
         }
     }

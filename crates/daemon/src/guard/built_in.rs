@@ -48,10 +48,14 @@ impl Guard {
             let fits = payload.len() <= PAYLOAD_BYTES_MAX;
             return fits.then_some(()).ok_or_else(|| "the request is too large for a store".into());
         }
+        if let Some(Kind::Pause(_) | Kind::Resume(_)) = request.kind {
+            return Ok(());
+        }
+        let what = if matches!(request.kind, Some(Kind::Read(_))) { "keys" } else { "events" };
         let is_own_store = host == Some(self.host) && self.access.may_hold(identity, service);
         (client.rights.administer || is_own_store).then_some(()).ok_or_else(|| {
             format!(
-                "user {uid} may not read the events of {service:?}: that takes access.admins, or \
+                "user {uid} may not read the {what} of {service:?}: that takes access.admins, or \
                  access.services on the store's own host"
             )
         })

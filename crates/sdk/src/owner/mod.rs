@@ -36,6 +36,7 @@ use crate::{
     backoff::Backoff,
     flows::RACE,
     link::{Link, lock, unexpected},
+    snapshot::{self, StoreName},
 };
 
 /// How long the daemon has for an answer that no transaction's deadline covers. An outcome may take
@@ -62,6 +63,8 @@ pub struct Host {
     has_raced: bool,
     label: Option<Arc<str>>,
     traceparent: Option<Arc<str>>,
+    /// The stores, in a clone whose transactions are snapshots.
+    snapshot: Option<Arc<[StoreName]>>,
     /// What its transactions begin with, in a clone that runs a plan.
     plan: Option<Arc<local::Plan>>,
 }
@@ -96,6 +99,7 @@ impl Host {
             has_raced: false,
             label: None,
             traceparent: None,
+            snapshot: None,
             plan: None,
         })
     }
@@ -141,6 +145,11 @@ impl Host {
     /// make and export the spans. They ignore a header that is malformed or not sampled.
     pub fn with_traceparent(&self, traceparent: impl AsRef<str>) -> Self {
         Self { traceparent: Some(traceparent.as_ref().into()), ..self.clone() }
+    }
+
+    /// A clone whose transactions are [snapshots](Self::snapshot) of these stores. One that reads another is vetoed.
+    pub fn with_snapshot(&self, stores: impl IntoIterator<Item: Into<StoreName>>) -> Self {
+        Self { snapshot: Some(stores.into_iter().map(Into::into).collect()), ..self.clone() }
     }
 
     /// This host's place in the cluster.
@@ -274,12 +283,17 @@ impl Host {
             age,
             can_yield: self.can_yield.then_some(true),
             has_raced: self.has_raced.then_some(true),
+            is_snapshot: self.snapshot.is_some().then_some(true),
             label: self.label.as_deref().map(Into::into),
             traceparent: self.traceparent.as_deref().map(Into::into),
             plan: self.plan.as_deref().cloned().map(Box::new),
         };
         let begin = async { Transaction::begin(self, request, deadline).await };
         let txn = deadline.bound(begin).await.map_err(Error::before_commit)?;
+        if let Some(stores) = &self.snapshot {
+            // Boxed, or every transaction's future would be as large.
+            Box::pin(snapshot::open(&txn, stores)).await?;
+        }
         if self.has_raced {
             txn.call_one_by_one();
         }

@@ -19,6 +19,7 @@ mod requests;
 mod tests;
 mod topic;
 mod values;
+mod version;
 mod writer;
 
 use std::{
@@ -47,7 +48,7 @@ pub use self::{
 };
 pub(crate) use self::{
     keys::Edge,
-    requests::{escape, unescape},
+    requests::{escape, reply_of, request_of, unescape},
 };
 use crate::{
     Caller, Result,

@@ -31,21 +31,29 @@ pub(crate) fn unescape(payload: Bytes) -> Bytes {
     }
 }
 
+pub(crate) fn request_of(kind: Kind) -> Bytes {
+    let request = StoreRequest { kind: Some(kind), user: None };
+    [STORE_REQUEST_PREFIX, &request.encode_to_vec()].concat().into()
+}
+
+/// None if it did not come from a store.
+pub(crate) fn reply_of(mut reply: Bytes) -> Option<StoreReply> {
+    let body = reply.starts_with(REPLY_PREFIX).then(|| reply.split_off(REPLY_PREFIX.len()))?;
+    StoreReply::decode(body).ok()
+}
+
 impl Caller {
     pub(crate) async fn ask_store(
         &self,
-        host: HostId,
+        host: impl Into<Option<HostId>>,
         name: &str,
         kind: Kind,
     ) -> Result<StoreReply> {
-        let request =
-            [STORE_REQUEST_PREFIX, &StoreRequest { kind: Some(kind), user: None }.encode_to_vec()]
-                .concat();
-        let mut reply = self.call_unchecked(Some(host), name, request.into()).await?;
-        let body = reply.starts_with(REPLY_PREFIX).then(|| reply.split_off(REPLY_PREFIX.len()));
-        body.and_then(|body| StoreReply::decode(body).ok()).ok_or_else(|| {
+        let host = host.into();
+        reply_of(self.call_unchecked(host, name, request_of(kind)).await?).ok_or_else(|| {
             // Its handler took the request for one of its own, and that must not commit.
-            let why = format!("{name} on host {host} is no store, or was built with an older SDK");
+            let place = host.map(|host| format!(" on host {host}")).unwrap_or_default();
+            let why = format!("{name}{place} is no store, or was built with an older SDK");
             let abort = Abort::new(Reason::Vetoed, why);
             self.doom(abort.clone());
             abort.into()

@@ -14,6 +14,7 @@ use crate::{
         coordinator::owner::refuse,
         participant::{BadRecord, held::Invocation},
         shared::Shared,
+        snapshots,
     },
 };
 
@@ -91,7 +92,8 @@ impl Branch {
         }
         let bytes = invocation.payload.as_ref().map_or(0, Bytes::len);
         let user = (invocation.txn.birth, self.user);
-        let room = self.participant.check_server(cx, invocation.server);
+        let room = snapshots::check_server(cx, self.txn, invocation.server)
+            .and_then(|()| self.participant.check_server(cx, invocation.server));
         if let Err(abort) = room.and_then(|()| cx.reserve_call(invocation.server, user, bytes)) {
             self.fail(cx, shared, abort);
             return invocation.give_up(cx);

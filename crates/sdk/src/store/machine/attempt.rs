@@ -130,6 +130,9 @@ impl Attempt<'_> {
                     self.keep_result(unix_ms, &request, user).map(|()| StoreReply::default())?
                 }
                 Kind::DeleteExpired(_) => self.delete_expired(unix_ms)?,
+                Kind::Pause(request) => self.pause(&request)?,
+                Kind::Resume(request) => self.resume(&request)?,
+                Kind::Read(request) => self.read_entries(request)?,
                 Kind::Fetch(request) => self.fetch(&request)?,
                 Kind::Acknowledge(request) => {
                     self.acknowledge(&request).map(|()| StoreReply::default())?

@@ -102,6 +102,10 @@ impl Attempt<'_> {
     /// Like [`Self::head`], for a value that the handler gets to see.
     fn read_head(&mut self, key: &Bytes, sight: Sight) -> Result<Option<Bytes>, Stop> {
         let mode = if matches!(sight, Sight::ForUpdate) { Mode::Exclusive } else { Mode::Shared };
+        if self.machine.snapshots.is_one(self.txn) {
+            check_key(key)?;
+            return self.execute(Operation::Read(key.clone(), mode));
+        }
         let head = self.head(key, mode)?;
         self.note_use(key, Mode::Shared)?;
         let part = self.machine.part(self.txn);
@@ -169,7 +173,7 @@ impl Machine {
     }
 
     /// `None` if the head is the whole value.
-    fn size_with_pieces(&self, txn: TxnId, key: &[u8], head: &[u8]) -> Option<usize> {
+    pub(super) fn size_with_pieces(&self, txn: TxnId, key: &[u8], head: &[u8]) -> Option<usize> {
         let size = (head.len() >= HEAD_BYTES_MIN).then(|| self.read(txn, &size_key(key)))?;
         size.map(|mut size| size.get_u64() as usize)
     }

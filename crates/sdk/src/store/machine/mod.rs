@@ -8,6 +8,7 @@ mod operations;
 mod overlaps;
 mod results;
 mod scans;
+mod snapshots;
 mod start;
 mod twins;
 
@@ -31,7 +32,7 @@ pub use self::{
 };
 use self::{
     events::Events, further_waits::FurtherWaits, large::owner_of, overlaps::Overlaps,
-    results::Results, scans::Ranges, twins::Twins,
+    results::Results, scans::Ranges, snapshots::Snapshots, twins::Twins,
 };
 use super::{
     Durability, Options, Values, Writes,
@@ -79,6 +80,8 @@ pub enum Hurdle {
     Log(TxnId),
     /// The turn of the call with this number, among the parallel calls of its transaction.
     Call(TxnId, u64),
+    /// A snapshot that is being opened. Several operations may wait for the same.
+    Snapshot(TxnId),
 }
 
 /// A store for the life of one connection.
@@ -105,6 +108,7 @@ pub struct Machine {
     further_waits: FurtherWaits,
     results: Results,
     events: Events,
+    snapshots: Snapshots,
     writer: Writer,
     bookmarks: Bookmarks,
     /// Until it serves: the one for the preview that comes next, or for what Attached names.
@@ -144,6 +148,8 @@ struct Part {
     claimed: Vec<Bytes>,
     /// It has had to wait for a scan.
     has_met_scan: bool,
+    /// It has had to wait for a snapshot's pause, so later pauses spare it.
+    was_paused: bool,
     /// There was no room left for its wait.
     is_displaced: bool,
     /// The most that its commit would add to the values.
@@ -172,6 +178,7 @@ impl Machine {
             coordinator_log: Some(coordinator_log),
             prepares_when_asked: Some(true),
             can_interrupt: Some(coordinator_log),
+            gives_snapshots: Some(true),
             marks_cuts: None,
             takes_previews: Some(durability == Durability::Recoverable),
             takes_bookmarks: Some(durability == Durability::Recoverable),
@@ -192,6 +199,7 @@ impl Machine {
             further_waits: FurtherWaits::default(),
             results: Results::default(),
             events: Events::default(),
+            snapshots: Snapshots::new(name),
             writer: Writer::default(),
             bookmarks: Bookmarks::default(),
             next_bookmark: Bookmark::default(),
@@ -279,6 +287,7 @@ impl Machine {
         if self.is_serving() {
             self.results.serving_since.get_or_insert(now);
         }
+        self.end_pauses_that_are_due(now);
         while let Some((txn, call)) = self.order.poll_woken(now) {
             self.cleared.push_back(Hurdle::Call(txn, call));
         }
@@ -294,6 +303,7 @@ impl Machine {
         [self.locks.wake_at(), self.further_waits.wake_at(&self.ranges), self.order.wake_at()]
             .into_iter()
             .flatten()
+            .chain(self.snapshots.wake_at())
             .min()
     }
 
@@ -362,6 +372,7 @@ impl Machine {
         if !part.doomed {
             part.former_cycle = self.tangled.get(&(invoke.age, invoke.txn.birth)).cloned();
         }
+        self.snapshots.note_call(invoke);
         part.origins.insert(invoke.call, Origin::of(self.host, invoke));
         self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
     }
@@ -384,6 +395,7 @@ impl Machine {
 
     fn end(&mut self, txn: TxnId, committed: bool) {
         let Some(part) = self.parts.remove(&txn) else { return };
+        self.tell_snapshots_of_end(txn, &part, committed);
         self.growth_bytes -= part.growth_bytes;
         for key in part.counters {
             let sum = self.escrow.take(&key, txn).expect("it is in escrow");
@@ -419,6 +431,7 @@ impl Machine {
             let claimed = self.parts.get(&txn).map(|part| part.claimed.clone());
             claimed.iter().flatten().for_each(|key| self.note_claim(heir, key));
         }
+        self.snapshots.note_bequest(txn, heir);
         self.end(txn, committed);
     }
 

@@ -30,6 +30,9 @@ impl Machine {
             Operation::Read(key, _) => (key, Mode::Exclusive, false),
             Operation::Write(key, _) => (key, Mode::Exclusive, true),
         };
+        if self.snapshots.is_one(txn) {
+            return self.execute_in_snapshot(txn, operation);
+        }
         if mode == Mode::Shared && self.ranges.covers(txn, key) {
             return Step::Done(self.read(txn, key));
         }
@@ -111,6 +114,9 @@ impl Machine {
         match self.parts.get_mut(&txn) {
             None => Err(Step::Aborted(Abort::new(Reason::Vetoed, "it has let go of this store"))),
             Some(part) if part.is_displaced => Err(part.turn_away(CROWDED)),
+            Some(part) if is_write && self.snapshots.is_one(txn) => {
+                Err(part.doom("a snapshot cannot write"))
+            }
             Some(part) if is_write && part.voted => Err(part.doom("it wrote after its vote")),
             Some(_) => Ok(()),
         }
@@ -128,6 +134,7 @@ impl Machine {
         key: &Bytes,
         mode: Mode,
     ) -> Result<(), Step<T>> {
+        self.pass_pauses(txn, mode)?;
         let locked = self.pass_scanners_and_lock(now, txn, key, mode);
         if let Err(Step::Wait(Hurdle::Lock(_, ticket))) = locked {
             let is_upgrade = self.locks.held_by(txn, key).is_some_and(|held| held != mode);
@@ -198,6 +205,9 @@ impl Machine {
 
     /// What the transaction sees, under a lock that keeps adders out.
     pub(super) fn read(&self, txn: TxnId, key: &[u8]) -> Option<Bytes> {
+        if let Some(version) = self.snapshots.version(txn) {
+            return version.get(&self.values, key);
+        }
         if let Some(own) = self.parts[&txn].writes.get(key) {
             return own.clone();
         }

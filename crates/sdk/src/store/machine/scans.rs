@@ -55,6 +55,15 @@ impl Cursor {
     pub fn is_long(&self) -> bool {
         self.page_entries == PAGE_ENTRIES_MAX
     }
+
+    /// Moves past a page, to the key at which that stopped.
+    fn pass(&mut self, page: &Page, next: Option<Bytes>) {
+        self.rest = self.rest.take().zip(next).map(|(rest, start)| KeyRange { start, ..rest });
+        self.page_entries = match page.bytes.len() {
+            PAGE_BYTES.. => PAGE_ENTRIES_MAX,
+            _ => (self.page_entries + page.lengths.len()).min(PAGE_ENTRIES_MAX),
+        };
+    }
 }
 
 /// Some keys and their values, in order.
@@ -141,6 +150,12 @@ impl Machine {
     ) -> Result<Page, Stop> {
         self.admit(txn, false)?;
         let Some(rest) = &cursor.rest else { return Ok(Page::default()) };
+        if self.snapshots.is_one(txn) {
+            self.check_snapshot(txn)?;
+            let (page, next) = self.read_page(txn, rest, cursor.page_entries);
+            cursor.pass(&page, next);
+            return Ok(page);
+        }
         self.ranges.claimed.get_or_insert_with(|| {
             let parts = self.parts.iter();
             parts
@@ -164,11 +179,7 @@ impl Machine {
         let part = self.part(txn);
         part.flows.note_scan(&part.user(call, flow), &read).map_err(|it| part.refuse(it))?;
         part.overlaps.note_scan(call, read);
-        cursor.rest = next.map(|start| KeyRange { start, end: rest.end.clone() });
-        cursor.page_entries = match page.bytes.len() {
-            PAGE_BYTES.. => PAGE_ENTRIES_MAX,
-            _ => (cursor.page_entries + page.lengths.len()).min(PAGE_ENTRIES_MAX),
-        };
+        cursor.pass(&page, next);
         Ok(page)
     }
 
@@ -190,10 +201,8 @@ impl Machine {
 
     /// Also returns the key at which it stopped, unless it reached the end of the range.
     fn read_page(&self, txn: TxnId, range: &KeyRange, entries: usize) -> (Page, Option<Bytes>) {
-        let before = self.visible(txn, &range.start).take_while(|(key, _)| *key < RESERVED);
-        let after = self.visible(txn, AFTER_RESERVED.max(&range.start));
         let (mut bytes, mut lengths, mut next) = (BytesMut::new(), Vec::new(), None);
-        for (key, value) in before.chain(after).take_while(|(key, _)| range.ends_after(key)) {
+        for (key, value) in self.visible_in(txn, range) {
             if lengths.len() == entries || bytes.len() >= PAGE_BYTES {
                 next = Some(Bytes::copy_from_slice(key));
                 break;
@@ -211,6 +220,17 @@ impl Machine {
         (Page { bytes: bytes.freeze(), lengths: lengths.into_iter() }, next)
     }
 
+    /// Like [`Self::visible`], for the keys of a range that are not reserved.
+    pub(super) fn visible_in<'a>(
+        &'a self,
+        txn: TxnId,
+        range: &KeyRange,
+    ) -> impl Iterator<Item = (&'a [u8], Option<Value<'a>>)> {
+        let before = self.visible(txn, &range.start).take_while(|(key, _)| *key < RESERVED);
+        let after = self.visible(txn, AFTER_RESERVED.max(&range.start));
+        before.chain(after).take_while(|(key, _)| range.ends_after(key))
+    }
+
     /// The keys from `from` on that are committed, with their values, or that the transaction has changed, with none.
     pub(super) fn visible<'a>(
         &'a self,
@@ -219,7 +239,8 @@ impl Machine {
     ) -> impl Iterator<Item = (&'a [u8], Option<Value<'a>>)> + use<'a> {
         let part = &self.parts[&txn];
         let onwards = (std::ops::Bound::Included(from), std::ops::Bound::Unbounded);
-        let written = part.writes.range::<[u8], _>(onwards).map(|(key, _)| key);
+        let writes = self.snapshots.version(txn).map_or(&part.writes, |it| it.differences());
+        let written = writes.range::<[u8], _>(onwards).map(|(key, _)| key);
         let changed = written.merge(part.counters.range::<[u8], _>(onwards)).dedup();
         let both =
             self.values.walk(from).merge_join_by(changed, |(key, _), own| key.cmp(&&own[..]));
