@@ -24,6 +24,20 @@ found again for the few that end up in a counter-example. Measured on serial his
 The smallest is 935 MB as JSON and loads in 4.2 s. Memory is the limit, and four fifths of it is the history itself.
 Numbering the cells while reading would shrink that, at the price of a second set of types; nothing needs it yet.
 
+## Jams
+Those histories were calm. One of 650,000 attempts in a jam of plans, beside faults, was never finished. Three searches grew with the square of a key's queue:
+each long waiter looked at every holder and every excuse of its key, each pair of a long waiter and a holder was kept as a wait, and the excuses were worked out anew for each operation.
+Now a waiter finds its part of the sorted times by bisection, only those count as holders who held for 3 s, and excuses are kept for each pair of hosts. No verdict changes.
+
+We recorded two real jams of 8 hosts, with a key at 400 a second, a kill and a cut, and laid 50 copies side by side. These are single runs of a development build, with 8 threads on a busy machine.
+
+| 400 hosts | attempts | loading and checking | with the report |
+| --- | --- | --- | --- |
+| the standard mix | 2.6 million | 15 s | 90 s |
+| as plans | 1.9 million | 19 s | 110 s |
+
+The report's search for bystanders still grows with the square of a key's rate, and only runs beside faults.
+
 ## Volatile cells
 A kill starts a new chain of versions, which we call a life. Our first sketch had separate rules for volatile cells. They
 fell together once we asked a single question, "may this life have ended before that time?", whose answer for a

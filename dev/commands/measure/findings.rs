@@ -52,7 +52,7 @@ impl Findings {
         if self.is_clean() { line } else { line + ", BROKEN PROMISES" }
     }
 
-    fn print(&self) {
+    fn print(&self, breakdown: bool) {
         print!("{}", self.report);
         if let Some(cpu) = self.usage.as_ref().and_then(|usage| usage.process_cpu_seconds) {
             let us = |seconds: f64| seconds * 1e6 / self.report.latency.count.max(1) as f64;
@@ -60,6 +60,9 @@ impl Findings {
             let shares =
                 format!("daemons {daemons:.0}, services {services:.0}, driver {driver:.0}");
             println!("{:32}{shares}", "our own CPU, µs a transaction");
+        }
+        if breakdown {
+            print!("\n{}", self.report.breakdown);
         }
         match &self.verdict {
             Some(verdict) => println!("\n{verdict}"),
@@ -76,6 +79,9 @@ pub struct Outputs {
     /// Print the figures and the verdict as JSON
     #[arg(long)]
     json: bool,
+    /// Also show where the time went, and why the slowest were slow. The JSON always has that
+    #[arg(long)]
+    breakdown: bool,
     /// Write one HTML page, with latency and throughput over time
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -89,7 +95,7 @@ impl Outputs {
     pub fn deliver(&self, history: &History, findings: &Findings) -> Result<ExitCode> {
         match self.json {
             true => println!("{}", serde_json::to_string_pretty(findings)?),
-            false => findings.print(),
+            false => findings.print(self.breakdown),
         }
         if let Some(path) = &self.history {
             history.save(path)?;

@@ -8,6 +8,7 @@ use std::{
 use amalgam_daemon::setup::replicas_default;
 use amalgam_lab::{
     history::FaultKind,
+    report::COOL_DIVISOR,
     trace::{Trace, Transaction, ops},
     workload::{Part, Workload},
 };
@@ -16,9 +17,6 @@ use amalgam_wire::Reason;
 
 const REASONS: [Reason; 5] =
     [Reason::Conflict, Reason::Overload, Reason::Deadlock, Reason::Failure, Reason::Timeout];
-
-/// A key is cool if the hottest is used at least so many times as often.
-const COOL_DIVISOR: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {

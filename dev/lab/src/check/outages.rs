@@ -26,6 +26,8 @@ pub struct Outages<'a> {
     history: &'a History,
     /// By host, worked out when first needed.
     no_majority: Vec<OnceLock<Vec<Span>>>,
+    /// By birth host, and then the host that holds its lock.
+    unheard: Vec<OnceLock<Vec<OnceLock<Vec<Span>>>>>,
     /// By the first host of a service, and then its index. Every operation of a jam asks for these.
     moves_from_us: Vec<OnceLock<Option<u64>>>,
 }
@@ -34,7 +36,8 @@ impl<'a> Outages<'a> {
     pub fn new(history: &'a History) -> Self {
         let hosts = usize::from(history.header.hosts);
         let moves_from_us = vec![OnceLock::new(); hosts * history.header.services.len()];
-        Self { history, no_majority: vec![OnceLock::new(); hosts], moves_from_us }
+        let (no_majority, unheard) = (vec![OnceLock::new(); hosts], vec![OnceLock::new(); hosts]);
+        Self { history, no_majority, unheard, moves_from_us }
     }
 
     /// When a service may have lost its cells with good reason.
@@ -68,6 +71,14 @@ impl<'a> Outages<'a> {
     }
 
     fn excuses_of_host(&self, birth: u16, host: u16) -> Vec<Span> {
+        let find = || self.find_excuses_of_host(birth, host);
+        let blank = || vec![OnceLock::new(); self.unheard.len()];
+        let row = self.unheard.get(usize::from(birth)).map(|it| it.get_or_init(blank));
+        let known = row.and_then(|it| it.get(usize::from(host)));
+        known.map_or_else(find, |it| it.get_or_init(find).clone())
+    }
+
+    fn find_excuses_of_host(&self, birth: u16, host: u16) -> Vec<Span> {
         let group = self.group(birth);
         let is_in_the_way = |fault: &&Fault| {
             let sidelined = sidelined(fault, &group);
@@ -235,6 +246,20 @@ pub fn longest_unexcused(span: Span, mut excuses: Vec<Span>) -> Option<Span> {
     }
     gaps.push(from_us..=end_us);
     gaps.into_iter().filter(|gap| !gap.is_empty()).max_by_key(length_us)
+}
+
+/// The same instants as spans that neither touch nor are empty, which keeps their number small.
+pub fn join(spans: impl IntoIterator<Item = Span>) -> Vec<Span> {
+    let mut spans: Vec<_> = spans.into_iter().filter(|span| !span.is_empty()).collect();
+    spans.sort_unstable_by_key(|span| *span.start());
+    spans.dedup_by(|next, kept| {
+        let touches = next.start() <= kept.end();
+        if touches {
+            *kept = *kept.start()..=*kept.end().max(next.end());
+        }
+        touches
+    });
+    spans
 }
 
 pub fn length_us(span: &Span) -> u64 {

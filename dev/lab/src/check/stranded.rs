@@ -5,12 +5,13 @@
 //! lock, and no fault is in the way. An answer that needs several locks may wait only while one of
 //! them has such an excuse.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 use super::{
     Rule, Verdict,
     index::Index,
-    outages::{Span, length_us, longest_unexcused, overlap},
+    outages::{Span, join, length_us, longest_unexcused, overlap},
     story::{At, tell},
 };
 use crate::history::{Attempt, AttemptId, Op, Outcome, Reason};
@@ -36,12 +37,13 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
     for (attempt, op) in uses() {
         users.entry(op.address()).and_modify(|users| users.push((attempt, op)));
     }
-    let locks = FxHashMap::from_iter(users.iter().map(|(cell, it)| (cell, Lock::new(index, it))));
+    let locks: FxHashMap<_, _> =
+        users.par_iter().map(|(cell, it)| (cell, Lock::new(index, it))).collect();
     let stranded = |(waiter, op): Use| {
         let wanted = Vec::from_iter(awaited((waiter, op)).map(|it| (it, &locks[&it.address()])));
         let wait = pending((waiter, op));
-        let excuses = wanted.iter().flat_map(|(_, lock)| lock.excuses_for(waiter));
-        let excuses = excuses.filter(|it| !overlap(it, &wait).is_empty()).cloned().collect();
+        let excuses = wanted.iter().flat_map(|(_, lock)| lock.excuses_for(waiter, &wait));
+        let excuses = excuses.cloned().collect();
         let sleeps = wanted.iter().filter(|(op, _)| !op.nested).filter_map(|(op, _)| op.sleep_us);
         let limit_us = sleeps.fold(limit_us, u64::saturating_add);
         let span = longest_unexcused(wait, excuses).filter(|it| length_us(it) > limit_us)?;
@@ -59,37 +61,47 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
         );
         Some(tell(sentence, [waiter, holder]))
     };
-    for users in users.values() {
-        if let Some(story) = users.iter().copied().filter(waited_long).find_map(stranded) {
-            verdict.violate(Rule::StrandedLock, || story);
-        }
+    let first = |users: &Vec<Use>| {
+        users.par_iter().copied().filter(|it| waited_long(it)).find_map_first(stranded)
+    };
+    let stories: Vec<_> = users.par_iter().filter_map(|(_, users)| first(users)).collect();
+    for story in stories {
+        verdict.violate(Rule::StrandedLock, || story);
     }
 }
 
-/// What a history shows of one cell's lock.
+/// What a history shows of one cell's lock. Its lists of times are in order, and do not overlap.
 struct Lock<'a> {
     /// When its users may rightly have kept others from it, each time with its user if there was only one.
     held: Vec<(Option<AttemptId>, Span)>,
     /// When a fault may have.
-    hindered: FxHashSet<Span>,
+    hindered: Vec<Span>,
     /// The users that lost their owner or birth host, and when.
     lost: Vec<(Use<'a>, u64)>,
 }
 
 impl<'a> Lock<'a> {
     fn new(index: &Index, users: &[Use<'a>]) -> Self {
+        let hindered = users.par_iter().flat_map_iter(|&it| hindrances(index, it));
         Self {
             held: merge(users.iter().filter_map(|&it| Some((it.0.name(), held(index, it)?)))),
-            hindered: users.iter().flat_map(|&it| hindrances(index, it)).collect(),
+            hindered: join(hindered.collect::<Vec<_>>()),
             lost: users.iter().filter_map(|&it| Some((it, lost_us(index, it.0)?))).collect(),
         }
     }
 
     /// Nobody waits for a lock of their own.
-    fn excuses_for(&self, waiter: &Attempt) -> impl Iterator<Item = &Span> {
-        let others = self.held.iter().filter(move |(holder, _)| *holder != Some(waiter.name()));
-        others.map(|(_, span)| span).chain(&self.hindered)
+    fn excuses_for(&self, waiter: &Attempt, wait: &Span) -> impl Iterator<Item = &Span> {
+        let held = during(&self.held, wait, |(_, span)| span).iter();
+        let others = held.filter(move |(holder, _)| *holder != Some(waiter.name()));
+        others.map(|(_, span)| span).chain(during(&self.hindered, wait, |span| span))
     }
+}
+
+/// Those of a lock's times that overlap a wait.
+fn during<'a, T>(times: &'a [T], wait: &Span, span: fn(&T) -> &Span) -> &'a [T] {
+    let later = &times[times.partition_point(|it| span(it).end() < wait.start())..];
+    &later[..later.partition_point(|it| span(it).start() <= wait.end())]
 }
 
 /// The same times, with those of several holders joined. In a jam of plans every waiter may be a holder too, and each

@@ -77,6 +77,7 @@ fn proven_waits<'a>(index: &Index<'a>, suspects: &[Place]) -> Vec<Wait<'a>> {
             // In a cycle the holder waits too, and that wait counts only while it is undisturbed.
             if let Some(done_us) =
                 op.done_us.filter(|_| op.saw.is_some() || op.kind == OpKind::Bump)
+                && active_until_us.saturating_sub(done_us) > LIMIT_US
             {
                 lock.holders.push(Claim { place, op, span: done_us..=active_until_us });
             }

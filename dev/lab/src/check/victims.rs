@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use super::{
     Rule, Verdict,
     index::Index,
-    outages::{Span, overlap},
+    outages::{Span, join, overlap},
     story::tell,
 };
 use crate::history::{Attempt, Op, OpKind, Outcome, Reason};
@@ -97,18 +97,4 @@ fn possible_waits(
         waits.extend(conflicts.map(|other| op.sent_us.max(other.sent_us)..=until_us));
     }
     join(waits)
-}
-
-/// The same instants as spans that neither touch nor are empty, which keeps their number small.
-fn join(spans: impl IntoIterator<Item = Span>) -> Vec<Span> {
-    let mut spans: Vec<_> = spans.into_iter().filter(|span| !span.is_empty()).collect();
-    spans.sort_unstable_by_key(|span| *span.start());
-    spans.dedup_by(|next, kept| {
-        let touches = next.start() <= kept.end();
-        if touches {
-            *kept = *kept.start()..=*kept.end().max(next.end());
-        }
-        touches
-    });
-    spans
 }

@@ -131,6 +131,11 @@ impl Attempt {
             && self.ops.iter().all(|op| op.done_us.is_none())
     }
 
+    /// Its birth host and the hosts that it called, some perhaps more than once.
+    pub fn hosts(&self) -> impl Iterator<Item = u16> {
+        self.ops.iter().map(|op| op.host).chain([self.from])
+    }
+
     /// Its name.
     pub fn name(&self) -> AttemptId {
         AttemptId { id: self.id, try_index: self.try_index }

@@ -50,6 +50,8 @@ fn affected(all: &[Transaction], faults: &[Fault]) -> Vec<bool> {
     for (now_us, which, op) in events {
         match op {
             None => claims.stake(&all[which], AFTERMATH_US),
+            // It can tell nothing new.
+            Some(op) if affected[which] && op.saw.is_none() => {}
             Some(op) => {
                 if claims.held_up(op, now_us) && !std::mem::replace(&mut affected[which], true) {
                     claims.stake(&all[which], 0);
@@ -60,12 +62,11 @@ fn affected(all: &[Transaction], faults: &[Fault]) -> Vec<bool> {
     affected
 }
 
-fn is_struck(transaction: &Transaction, faults: &[Fault]) -> bool {
+pub fn is_struck(transaction: &Transaction, faults: &[Fault]) -> bool {
     let touches = |attempt: &Attempt, fault: &Fault| {
-        let mut hosts = attempt.ops.iter().map(|op| op.host).chain([attempt.from]);
         fault.at_us <= attempt.end_us
             && attempt.begin_us <= fault.until_us().saturating_add(AFTERMATH_US)
-            && hosts.any(|host| fault.hosts.contains(&host))
+            && attempt.hosts().any(|host| fault.hosts.contains(&host))
     };
     transaction.tries.iter().any(|attempt| faults.iter().any(|fault| touches(attempt, fault)))
 }
@@ -96,8 +97,8 @@ impl<'a> Claims<'a> {
         let Some(claims) = self.0.get_mut(&op.address()) else { return false };
         claims.retain(|claim| claim.until_us.saturating_add(MEMORY_US) > now_us);
         let mut met = false;
-        for claim in claims.iter_mut().filter(|claim| claim.op.conflicts_with(op)) {
-            if claim.op.sent_us <= now_us && op.sent_us <= claim.until_us {
+        for claim in claims.iter_mut().filter(|claim| op.sent_us <= claim.until_us) {
+            if claim.op.sent_us <= now_us && claim.op.conflicts_with(op) {
                 met = true;
                 if op.saw.is_some() && now_us > claim.ended_us {
                     // It got the lock, so the claim lingers no longer.

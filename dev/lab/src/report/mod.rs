@@ -4,11 +4,13 @@
 //! over all its tries. One that never committed is infinitely late, unless the trace itself asked
 //! for the abort. Percentiles are exact.
 
+mod breakdown;
 mod bystanders;
 mod chart;
 mod convoys;
 mod html;
 mod latency;
+mod locks;
 mod restarts;
 mod text;
 mod timeline;
@@ -16,14 +18,17 @@ mod transactions;
 
 use std::{collections::BTreeMap, ops::Range};
 
+pub use breakdown::{Breakdown, Cause};
 pub use convoys::Convoys;
 pub use latency::{Latency, Micros, NEVER};
+pub use locks::COOL_DIVISOR;
+use locks::Locks;
 use serde::{Deserialize, Serialize};
 pub use timeline::Interval;
 use transactions::Transaction;
 
 use crate::{
-    history::{Fault, History, Outcome, Reason},
+    history::{Fault, History, Op, Outcome, Reason},
     workload::Part,
 };
 
@@ -77,6 +82,10 @@ pub struct Report {
     pub latency: Latency,
     /// The same, for transactions that touch one of the 100 hottest keys.
     pub hot_latency: Latency,
+    /// The same, for those whose keys are all used at most a tenth as often as the hottest.
+    pub cool_latency: Latency,
+    /// Where that time went.
+    pub breakdown: Breakdown,
     /// From asking to commit until knowing that it did.
     pub commit_latency: Latency,
     /// How many attempts they took.
@@ -93,6 +102,8 @@ pub struct Report {
     pub faults: Vec<Fault>,
     /// From each start of a host that was killed until a recoverable service there answered.
     pub restarts: Latency,
+    /// How long a call waited, after a host had failed, for a lock that a transaction from there had left.
+    pub stranded_locks: Latency,
     /// With faults: the second with the worst p99, among transactions that neither touched a failed
     /// host nor queued behind one that did.
     pub worst_bystander_second: Option<Second>,
@@ -137,7 +148,9 @@ impl Report {
         attempts.retain(|it| facts.convoys_us.is_none() || Part::of(it.id) == Part::Mix);
         let all = transactions::group(&attempts);
         let measured = || all.iter().filter(|it| it.due_us() >= facts.warm_up_us);
-        let is_hot = transactions::touches_hottest(&all, HOT_KEYS);
+        let locks = Locks::new(&all);
+        let (is_hot, most_uses) = locks.hottest(HOT_KEYS);
+        let is_cool = |op: &Op| locks.uses(op) <= (most_uses / COOL_DIVISOR).max(1);
         let load_end_us = all.iter().map(Transaction::due_us).max().unwrap_or(0);
         let seconds = load_end_us as f64 / 1e6;
         let commits = all.iter().filter(|it| it.is_committed()).count() as u64;
@@ -156,9 +169,14 @@ impl Report {
             commits,
             latency: measured().filter_map(Transaction::latency_us).collect(),
             hot_latency: measured()
-                .filter(|it| is_hot(it))
+                .filter(|it| it.ops().any(&is_hot))
                 .filter_map(|it| it.latency_us())
                 .collect(),
+            cool_latency: measured()
+                .filter(|it| it.ops().all(is_cool))
+                .filter_map(|it| it.latency_us())
+                .collect(),
+            breakdown: Breakdown::new(measured(), &locks, &history.faults, history.header.hosts),
             commit_latency: measured().filter_map(Transaction::commit_call_us).collect(),
             tries: attempts.len() as u64,
             aborts,
@@ -167,6 +185,7 @@ impl Report {
             convoys: facts.convoys_us.as_ref().map(|during_us| Convoys::new(history, during_us)),
             faults: history.faults.clone(),
             restarts: restarts::times(history, load_end_us),
+            stranded_locks: locks::stranded(&all, &history.faults),
             worst_bystander_second: bystanders.iter().max_by_key(|it| it.latency.p99_us).cloned(),
             bystanders,
             timeline: timeline::intervals(&all),

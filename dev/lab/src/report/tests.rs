@@ -159,3 +159,55 @@ fn a_built_cycle_counts_only_from_when_it_closed() {
     assert_eq!((cycles.victims, cycles.without_victim, cycles.never_closed), (1, 1, 2));
     assert_eq!((cycles.broken_after.count, cycles.broken_after.max_us), (1, 115_000));
 }
+
+fn phase(report: &Report, name: &str) -> (u64, u64) {
+    let phase = report.breakdown.phases.iter().find(|it| it.name == name).unwrap();
+    (phase.typical_us, phase.slowest_us)
+}
+
+/// Commits of 5 ms on keys of their own, spread over the four hosts.
+fn quick(count: u64) -> impl Iterator<Item = Attempt> {
+    (0..count).map(|id| commit(id, id as u16 % 4, (id * 10, id * 10 + 5), &[&id.to_string()]))
+}
+
+#[test]
+fn the_breakdown_tells_a_wait_for_a_lock_from_the_call_itself() {
+    let pair = [commit(100, 0, (0, 40), &["hot"]), commit(101, 0, (10, 60), &["hot"])];
+    let report = report(quick(98).chain(pair));
+    assert_eq!(phase(&report, "waiting for locks"), (0, 30_000));
+    assert_eq!(phase(&report, "calls"), (4900, 19_900));
+    assert_eq!(phase(&report, "commit"), (100, 100));
+    assert_eq!(phase(&report, "in all"), (5000, 50_000));
+    assert_eq!(report.breakdown.causes, [(Cause::Locks, 1)].into());
+    assert_eq!((report.cool_latency.count, report.cool_latency.max_us), (98, 5000));
+}
+
+#[test]
+fn the_breakdown_blames_retries_a_slow_host_or_a_fault() {
+    let first = aborted(commit(100, 1, (0, 20), &["a"]), Reason::Overload);
+    let second = Attempt { try_index: 1, due_us: 0, ..commit(100, 1, (70, 75), &["a"]) };
+    let retried = report(quick(99).chain([first, second]));
+    assert_eq!(phase(&retried, "earlier tries"), (0, 70_000));
+    assert_eq!(retried.breakdown.causes, [(Cause::Retries, 1)].into());
+
+    let mut history = history(quick(99).chain([commit(100, 2, (0, 80), &["a"])]));
+    let slow = Report::new(&history, &Facts::default()).breakdown;
+    assert_eq!(slow.causes, [(Cause::SlowHost, 1)].into());
+    assert_eq!(Vec::from_iter(slow.hosts.iter().map(|it| it.is_slow)), [false, false, true, false]);
+    assert_eq!(slow.phases.last().unwrap().last_host, 2);
+
+    history.faults.push("pause@10ms+60ms:2".parse().unwrap());
+    let struck = Report::new(&history, &Facts::default()).breakdown;
+    assert_eq!(struck.causes, [(Cause::Fault, 1)].into());
+}
+
+#[test]
+fn a_wait_for_a_failed_hosts_lock_counts_from_the_fault_until_the_first_answer() {
+    let mut holder = Attempt { from: 3, outcome: Outcome::Unknown, ..commit(1, 0, (0, 5), &["a"]) };
+    holder.end_us = 900_000;
+    let waiters = [commit(2, 0, (8, 310), &["a"]), commit(3, 0, (20, 700), &["a"])];
+    let mut history = history(waiters.into_iter().chain([holder]));
+    history.faults.push("kill@10ms+2s:3".parse().unwrap());
+    let waits = Report::new(&history, &Facts::default()).stranded_locks;
+    assert_eq!((waits.count, waits.max_us), (1, 299_800));
+}

@@ -19,12 +19,16 @@ impl Report {
         let mut rows = vec![
             ("due to committed".to_owned(), &self.latency),
             ("on the 100 hottest keys".to_owned(), &self.hot_latency),
+            ("on cool keys only".to_owned(), &self.cool_latency),
             ("the commit call alone".to_owned(), &self.commit_latency),
         ];
         let worst = self.worst_bystander_second.as_ref();
         rows.extend(
             worst.map(|it| (format!("bystanders, worst second ({})", it.second), &it.latency)),
         );
+        if self.stranded_locks.count > 0 {
+            rows.push(("waits for a failed host's locks".into(), &self.stranded_locks));
+        }
         if self.restarts.count > 0 {
             rows.push(("restarted hosts served after".into(), &self.restarts));
         }

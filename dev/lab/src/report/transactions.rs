@@ -1,9 +1,6 @@
 //! Attempts, put together again as the transactions that they were tries of.
 
-use std::{cmp::Reverse, hash::BuildHasher};
-
 use rayon::prelude::*;
-use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::NEVER;
 use crate::history::{Attempt, History, Op, Reason};
@@ -16,6 +13,10 @@ pub struct Transaction<'a> {
 impl Transaction<'_> {
     pub fn last(&self) -> &Attempt {
         self.tries[self.tries.len() - 1]
+    }
+
+    pub fn ops(&self) -> impl Iterator<Item = &Op> {
+        self.tries.iter().flat_map(|it| &it.ops)
     }
 
     pub fn due_us(&self) -> u64 {
@@ -47,18 +48,4 @@ pub fn sorted_attempts(history: &History) -> Vec<&Attempt> {
 
 pub fn group<'a>(sorted: &'a [&'a Attempt]) -> Vec<Transaction<'a>> {
     sorted.chunk_by(|one, other| one.id == other.id).map(|tries| Transaction { tries }).collect()
-}
-
-/// A test for whether a transaction touches one of the `count` most used cells. Only last tries
-/// are counted, so that retries make no cell hot.
-pub fn touches_hottest(all: &[Transaction], count: usize) -> impl Fn(&Transaction) -> bool + use<> {
-    let hash = |op: &Op| FxBuildHasher.hash_one(op.address());
-    let mut uses: Vec<_> =
-        all.par_iter().flat_map_iter(|it| it.last().ops.iter().map(hash)).collect();
-    uses.par_sort_unstable();
-    let mut cells: Vec<_> =
-        uses.chunk_by(u64::eq).map(|run| (Reverse(run.len()), run[0])).collect();
-    cells.par_sort_unstable();
-    let hottest: FxHashSet<_> = cells.iter().take(count).map(|&(_, cell)| cell).collect();
-    move |it| it.tries.iter().flat_map(|it| &it.ops).any(|op| hottest.contains(&hash(op)))
 }
