@@ -241,6 +241,9 @@ impl Store {
             Notice::Invoke(it) => {
                 let payload = PyBytes::new(events.py(), &it.payload);
                 let (txn, parent) = (id_of(it.txn), it.traceparent.as_deref());
+                let [owner, caller] = [&it.owner, &it.caller].map(|it| {
+                    it.as_deref().map(|it| (&it.user, it.uid, it.host, it.server.as_deref()))
+                });
                 events.append((
                     txn,
                     it.age,
@@ -249,7 +252,7 @@ impl Store {
                     it.marks(),
                     it.timeout_ms(),
                     payload,
-                    parent,
+                    (parent, (owner, caller, it.is_read_only())),
                     it.callers.len(),
                 ))
             }

@@ -30,9 +30,11 @@ pub struct Args {
     password_file: Option<PathBuf>,
     // It lets clients in other network namespaces connect, and costs no speed. It is off because the
     // password travels in the clear. Turn it on only on a private network. See `journal/gateway.md`.
-    /// Allow an address that is not loopback. The gateway has no TLS
+    /// Allow an address that is not loopback, even without TLS
     #[arg(long)]
     allow_remote: bool,
+    #[command(flatten)]
+    tls: crate::tls::Args,
     /// Keep a recoverable store with this name, whose calls the clients handle. May be repeated
     #[arg(long, value_name = "NAME")]
     store: Vec<String>,
@@ -79,22 +81,23 @@ async fn serve(args: Args) -> Result<ExitCode> {
 impl Args {
     async fn listener(&self) -> Result<Listener> {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
+        let tls = self.tls.server_config()?;
         if self.listen.contains('/') && !self.listen.contains("://") {
             let socket = bind_unix(Path::new(&self.listen)).await?;
             tracing::info!("listening on {}", self.listen);
-            return Ok(Listener::unix(socket, password.as_deref())?);
+            return Ok(Listener::unix(socket, password.as_deref())?.with_tls(tls));
         }
         let address: SocketAddr =
             self.listen.parse().context("give IP:PORT, or a path such as ./gateway.sock")?;
         ensure!(
-            address.ip().is_loopback() || self.allow_remote,
-            "other machines could reach it, and it has no TLS. If you mean that, give --allow-remote"
+            address.ip().is_loopback() || tls.is_some() || self.allow_remote,
+            "other machines could reach it, and it has no TLS. Give --tls-cert and --tls-key, or else --allow-remote"
         );
         let password = password.context(
             "any user of this machine can reach a port. Give --password-file, or --listen a socket's path",
         )?;
         let socket = TcpListener::bind(address).await?;
         tracing::info!("listening on {}", socket.local_addr()?);
-        Ok(Listener::tcp(socket, &password))
+        Ok(Listener::tcp(socket, &password).with_tls(tls))
     }
 }

@@ -14,6 +14,7 @@ mod postgres;
 mod relay;
 mod shell;
 mod text;
+mod tls;
 
 use std::process::ExitCode;
 

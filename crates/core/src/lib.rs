@@ -19,6 +19,7 @@ mod overload;
 mod peers;
 mod plans;
 pub mod relays;
+pub mod rights;
 mod servers;
 mod stopping;
 mod txn;

@@ -175,6 +175,7 @@ impl Daemon {
         let mut host = disk::room::wait_for(&config.log, &mut stop, recover)
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
         disk::name::note_start(&config.log, &mut storage, name)?;
+        host.allow_callers(config.access.callers());
         let machine = Machine::recall(&config, &mut host)?;
         let links = Links::listen(&config, dial_time, tap, &turn.poller)?;
         let sessions = Sessions::listen(&config, transactions_max, files_max, &turn.poller)

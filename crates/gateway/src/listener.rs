@@ -26,8 +26,9 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, Interest},
     net::{TcpListener, UnixListener, UnixStream},
     sync::{Semaphore, oneshot},
-    time::sleep,
+    time::{sleep, timeout},
 };
+use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tower::ServiceExt;
 
 use crate::problem::Failure;
@@ -39,12 +40,14 @@ const NEWCOMERS_MAX: usize = 4096;
 const HEAD_BYTES_MAX: usize = 64 << 10;
 /// Longer than common clients keep an unused connection, so that they are the ones to close it.
 const UNUSED_TIME_MAX: Duration = Duration::from_secs(1800);
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(15);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Where clients connect. Whoever gets in acts with the rights of the gateway's user.
 pub struct Listener {
     socket: Socket,
     password: Option<Arc<str>>,
+    tls: Option<TlsAcceptor>,
     room: Arc<Semaphore>,
     /// Each of the newest connections notices when its sender is dropped.
     newest: VecDeque<oneshot::Sender<()>>,
@@ -69,7 +72,13 @@ impl Listener {
 
     fn new(socket: Socket, password: Option<&str>) -> Self {
         let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-        Self { socket, password: password.map(Into::into), room, newest: VecDeque::new() }
+        let password = password.map(Into::into);
+        Self { socket, password, tls: None, room, newest: VecDeque::new() }
+    }
+
+    /// With a config, every client must speak TLS.
+    pub fn with_tls(self, config: Option<Arc<ServerConfig>>) -> Self {
+        Self { tls: config.map(Into::into), ..self }
     }
 
     pub(crate) async fn serve(mut self, router: Router) -> Infallible {
@@ -102,7 +111,7 @@ impl Listener {
     {
         // Only its readiness is used, which is the same for any kind of socket.
         let watched = UnixStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
-        let (room, password) = (self.room.clone(), self.password.clone());
+        let (room, password, tls) = (self.room.clone(), self.password.clone(), self.tls.clone());
         let (newcomer, displaced) = oneshot::channel();
         self.newest.truncate(NEWCOMERS_MAX - 1);
         self.newest.push_front(newcomer);
@@ -120,11 +129,18 @@ impl Listener {
                 Ok(router.clone())
             };
             let service = service_fn(|it: Request<Incoming>| respond(admit(it.headers()), it));
-            let connection = http1::Builder::new()
-                .timer(TokioTimer::new())
+            let mut http = http1::Builder::new();
+            http.timer(TokioTimer::new())
                 .header_read_timeout(UNUSED_TIME_MAX)
-                .max_buf_size(HEAD_BYTES_MAX)
-                .serve_connection(TokioIo::new(stream), service);
+                .max_buf_size(HEAD_BYTES_MAX);
+            let connection = async {
+                let Some(tls) = tls else {
+                    return drop(http.serve_connection(TokioIo::new(stream), service).await);
+                };
+                if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME_MAX, tls.accept(stream)).await {
+                    _ = http.serve_connection(TokioIo::new(stream), service).await;
+                }
+            };
             let (connection, hang_up) = (pin!(connection), pin!(hang_up(&watched)));
             let mut connection = select(connection, hang_up);
             tokio::select! {

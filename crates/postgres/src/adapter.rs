@@ -217,6 +217,7 @@ impl From<Visit<Postgres>> for Sql {
 impl Server for Postgres {
     const PREPARES_WHEN_ASKED: bool = true;
     const MARKS_CUTS: bool = true;
+    const HEEDS_READ_ONLY: bool = true;
 
     async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
         let part = self.join(&txn);

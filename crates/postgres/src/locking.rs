@@ -93,8 +93,9 @@ impl Locking<'_> {
         }
         let parsed = self.adapter.texts.parse(query.text);
         // PostgreSQL refuses the others in its own words.
-        let is_allowed =
-            |it: &&Shape| !query.is_read_only() || it.sharing_text.is_some() && !it.draws_numbers();
+        let is_allowed = |it: &&Shape| {
+            !query.is_read_only_in(self.txn) || it.sharing_text.is_some() && !it.draws_numbers()
+        };
         let Some(shape) = parsed.shape.as_ref().filter(is_allowed) else {
             return self.persist(query, Way::Scanning).await;
         };
@@ -247,7 +248,7 @@ impl Locking<'_> {
     /// No query of the adapter's may follow this, since that would take the transaction's snapshot too soon.
     pub async fn run_setting(&self, query: Query<'_>) -> Result<Done, Trouble> {
         self.note_unkeyed();
-        let done = match query.is_read_only() && query.begins_with(&["show"]) {
+        let done = match query.is_read_only_in(self.txn) && query.begins_with(&["show"]) {
             true => self.run_read_only(query).await?,
             false => self.apart(query, query.run(self.connection)).await?,
         };
@@ -372,7 +373,7 @@ impl Locking<'_> {
         let era = self.adapter.promises.era.load(Relaxed);
         let before = Scans::look(self.connection).await?;
         self.part.rows.absences.forget(|table| before.covers(table));
-        if query.is_read_only() {
+        if query.is_read_only_in(self.txn) {
             self.command(READ_ONLY).await?;
         }
         let done = match query.run(self.connection).await {

@@ -211,6 +211,7 @@ impl Part {
                 Some(loan) => loan,
                 none => {
                     let opens_as_keyed = action == Action::Run { locks_reads: true }
+                        && !call.is_read_only()
                         && query.relayed.is_none_or(|it| {
                             [it.settings].into_iter().chain(it.lasting).all(|it| it.0.is_empty())
                                 && !it.is_read_only
@@ -255,7 +256,7 @@ impl Part {
                 done => done?,
             };
             // PostgreSQL's own check misses some writes, such as those to large objects before version 16.
-            if query.is_read_only() && done.may_have_written {
+            if query.is_read_only_in(call) && done.may_have_written {
                 return Err(Trouble::Sql(Report::new(
                     "25006",
                     "cannot write in a read-only transaction",

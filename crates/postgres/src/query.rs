@@ -118,8 +118,9 @@ impl Query<'_> {
         IMPATIENT.iter().any(|it| text.contains(it) && (*it != "skip" || text.contains("locked")))
     }
 
-    pub fn is_read_only(self) -> bool {
-        self.relayed.is_some_and(|it| it.is_read_only)
+    /// Its client has said so, or the caller may only read.
+    pub fn is_read_only_in(self, call: &amalgam::Caller) -> bool {
+        call.is_read_only() || self.relayed.is_some_and(|it| it.is_read_only)
     }
 
     /// Whether it may have a locking clause of one of these kinds, by their first words.

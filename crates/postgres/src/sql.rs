@@ -130,6 +130,10 @@ impl Sql {
                 self.veto("a statement may have 65,535 parameters at most. Pass arrays instead")
             );
         }
+        // PostgreSQL lets a read-only transaction do these.
+        if self.is_read_only() && (query.begins_with(&["notify"]) || query.mentions("pg_notify")) {
+            return Err(self.part.fail(amalgam::write_by_reader()).into());
+        }
         if self.is_late() {
             return Err(self.veto("it ran SQL while votes were collected"));
         }

@@ -34,7 +34,7 @@ impl Locking<'_> {
         }
         self.note_unkeyed();
         self.check_numbers(query).await?;
-        let mut done = match query.is_read_only() {
+        let mut done = match query.is_read_only_in(self.txn) {
             true => self.run_read_only(query).await?,
             false => self.apart(query, self.run_freely(query)).await?,
         };

@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::{
     Error, Result,
     block::Block,
+    credential::Credential,
     flows::{Handle, Origin, Sender, User},
     link::{Link, lock, unexpected},
     owner::{
@@ -50,6 +51,7 @@ pub struct Caller {
     pub(crate) marks: Marks,
     keeps_locks: bool,
     traceparent: Option<Arc<str>>,
+    pub(crate) credential: Credential,
     /// Only an owner has one. A handler is stopped when its transaction ends.
     deadline: Option<Deadline>,
     outstanding: Arc<Semaphore>,
@@ -136,6 +138,7 @@ impl Caller {
             marks: Marks::empty(),
             keeps_locks: false,
             traceparent: None,
+            credential: Credential::default(),
             deadline: None,
             outstanding,
             progress: Arc::default(),
@@ -160,6 +163,7 @@ impl Caller {
             late,
             marks,
             traceparent,
+            credential: Credential::of(invoke),
             ..Self::new(link, invoke.txn, invoke.age)
         };
         lock(&caller.progress).origin = origin;

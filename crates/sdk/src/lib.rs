@@ -23,6 +23,7 @@ extern crate amalgam_planted;
 mod backoff;
 mod block;
 mod caller;
+mod credential;
 mod error;
 pub mod flows;
 mod link;
@@ -34,8 +35,8 @@ pub mod store;
 mod token;
 
 pub use amalgam_wire::{
-    Abort, HostId, Lsn, NEVER_BEGUN, Outcome, PAYLOAD_BYTES_MAX, PLAN_BYTES_MAX, PLAN_CALLS_MAX,
-    Predecessor, Reason, Style, TxnId, Vote, Wait,
+    Abort, HostId, Identity, Lsn, NEVER_BEGUN, Outcome, PAYLOAD_BYTES_MAX, PLAN_BYTES_MAX,
+    PLAN_CALLS_MAX, Predecessor, Reason, Style, TxnId, Vote, Wait,
     local::{LogRecord, Status},
     plain_name,
 };
@@ -44,6 +45,7 @@ pub use bytes::Bytes;
 pub use self::{
     block::joined,
     caller::Caller,
+    credential::write_by_reader,
     error::{Error, Result},
     owner::{
         BegunPlan, Committed, DAEMON_WAIT_MAX, Effect, Host, Once, Plan, RETRIES_QUEUED_MAX,

@@ -11,6 +11,7 @@ pub mod flows;
 pub mod frame;
 mod histogram;
 mod id;
+mod identity;
 mod marks;
 mod notice;
 mod shares;
@@ -31,7 +32,7 @@ pub use time::Time;
 pub use token::{Secret, Token};
 pub use traceparent::Traceparent;
 pub use txn::{
-    Abort, CallResult, Outcome, Predecessor, Reason, Stamp, Style, TxnId, Vote, Wait,
+    Abort, CallResult, Identity, Outcome, Predecessor, Reason, Stamp, Style, TxnId, Vote, Wait,
     call_result::Answer,
 };
 

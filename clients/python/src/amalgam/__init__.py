@@ -6,6 +6,7 @@ and web services `amalgam.http`. The guide is docs/python.md.
 
 from ._blocking import Caller, Host, Transaction
 from ._caller import AsyncCaller
+from ._credential import Identity
 from ._errors import (
     Aborted,
     Conflict,
@@ -43,6 +44,7 @@ __all__ = [
     "Error",
     "Failure",
     "Host",
+    "Identity",
     "OutcomeUnknown",
     "Overload",
     "Plan",

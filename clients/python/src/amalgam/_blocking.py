@@ -15,6 +15,7 @@ from ._bodies import complete
 from ._bridge import Bridge, background
 from ._callbacks import finished, hide_first_parameter, require_plain
 from ._caller import AsyncCaller
+from ._credential import Credited
 from ._exchange import Exchange
 from ._flows import runner
 from ._id import TxnId
@@ -34,12 +35,13 @@ R = TypeVar("R", bound=Response)
 T = TypeVar("T")
 
 
-class Caller:
+class Caller(Credited):
     """An `AsyncCaller` for any thread but that of its event loop, such as a `def` endpoint's."""
 
     def __init__(self, caller: AsyncCaller) -> None:
         self.age, self.host = caller.age, caller.host
         self.traceparent = caller.traceparent
+        self._credential = caller._credential
         self._caller = caller
         self._bridge = Bridge(caller._link.loop, caller._link.process)
 

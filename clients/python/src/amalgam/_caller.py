@@ -9,6 +9,7 @@ from typing import Any, NoReturn, ParamSpec, Self, TypeVar, cast, overload
 from ._bodies import complete_async
 from ._built_in import escape
 from ._callbacks import awaited
+from ._credential import Credited
 from ._errors import (
     Aborted,
     Disconnected,
@@ -70,7 +71,7 @@ def _give_up(sending: asyncio.Future[Any]) -> None:
         sending.add_done_callback(lambda _: sending.cancelled() or sending.exception())
 
 
-class AsyncCaller:
+class AsyncCaller(Credited):
     """Makes calls for one transaction: an owner until it commits, a handler until it returns."""
 
     # The handles of one owner or handler share all else.

@@ -1,9 +1,11 @@
 """The Rust SDK's store and lock table. The source is in `native/`."""
 
+from ._credential import Credential
 from ._id import TxnId
 
 #: A transaction, the number of its call, and that of the handler's flow.
 _Call = tuple[TxnId, int | None, int]
+_Context = tuple[str | None, Credential]
 
 class Hurdle:
     """What an operation waits for. It can be a key of a dictionary."""
@@ -73,14 +75,14 @@ class Store(_Machine):
         self, data: bytes
     ) -> list[
         bytes
-        | tuple[tuple[int, int, int], int, int, bool, int, int, bytes, str | None, int]
+        | tuple[tuple[int, int, int], int, int, bool, int, int, bytes, _Context, int]
         | tuple[tuple[int, int, int]]
     ]:
         """Takes bytes from the daemon, and returns what is left to do, in order.
 
         That is a frame for the link; or a call's transaction, age, number, lateness, marks,
-        timeout, request, traceparent and number of callers; or a transaction alone, whose
-        handlers must stop.
+        timeout, request, traceparent with credential, and number of callers; or a transaction
+        alone, whose handlers must stop.
         """
 
     def reply(self, txn: TxnId, call: int, result: bytes) -> None:

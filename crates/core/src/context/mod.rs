@@ -22,6 +22,7 @@ use crate::{
     overload::{MarkTable, Strain},
     peers::Peers,
     replica::{Replicas, Ticket},
+    rights::Rights,
     servers::Servers,
 };
 
@@ -40,6 +41,7 @@ pub(crate) struct Context {
     pub observer: Observer,
     /// The local user of each session, as far as the driver has said.
     pub users: FxHashMap<SessionId, u32>,
+    pub rights: Rights,
     /// Messages from this host to itself, which are handled within the turn.
     pub loopback: VecDeque<Message>,
 }

@@ -18,6 +18,7 @@ use crate::{
     observer::Observer,
     overload::{MarkTable, Strain},
     peers::Peers,
+    rights::Rights,
     servers::{ServerId, Servers, User},
 };
 
@@ -28,6 +29,7 @@ pub(crate) struct TxnContext<'a> {
     pub config: &'a Config,
     pub strain: &'a Strain,
     pub marks: &'a MarkTable,
+    pub rights: &'a Rights,
     pub log: TxnLog<'a>,
     pub out: &'a mut Outbox,
     pub servers: &'a mut Servers,
@@ -46,6 +48,7 @@ impl<'a> TxnContext<'a> {
             config: &cx.config,
             strain: &cx.strain,
             marks: &cx.marks,
+            rights: &cx.rights,
             log: TxnLog { now: cx.now, config: &cx.config, replicas: &mut cx.replicas },
             out: &mut cx.out,
             servers: &mut cx.servers,

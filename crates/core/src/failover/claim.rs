@@ -420,7 +420,9 @@ impl Candidate {
                 cx.servers.log_bytes_max_elsewhere.insert(self.server.clone(), limit);
             }
             let (number, log_bytes_max) = (copy.number.saturating_add(1), own_limit(cx));
-            self.enter(cx, Role::Importing(origin, ServiceCopy { number, log_bytes_max, ..copy }));
+            let callers_listed_on = callers_listed_on(cx, &self.server, Some(&copy));
+            let copy = ServiceCopy { number, log_bytes_max, callers_listed_on, ..copy };
+            self.enter(cx, Role::Importing(origin, copy));
         }
     }
 
@@ -502,11 +504,16 @@ impl Candidate {
         let own = Some(cx.config.host).filter(|it| !service.candidates.contains(it));
         let candidates = Vec::from_iter(service.candidates.iter().copied().chain(own));
         let old = cx.replicas.own_ledger().copy(&self.server);
-        let differs =
-            |it: &ServiceCopy| it.candidates != candidates || it.log_bytes_max != own_limit(cx);
+        let callers_listed_on = callers_listed_on(cx, &self.server, old);
+        let differs = |it: &ServiceCopy| {
+            it.candidates != candidates
+                || it.log_bytes_max != own_limit(cx)
+                || it.callers_listed_on != callers_listed_on
+        };
         let is_due = epoch == self.epoch(cx) && old.is_none_or(differs);
         let number = old.map_or(first_number(service, 0), |it| it.number.saturating_add(1));
-        let copy = own_copy(cx, number, service.first, candidates);
+        let copy =
+            ServiceCopy { callers_listed_on, ..own_copy(cx, number, service.first, candidates) };
         is_due.then(|| self.adopt(cx, epoch, copy))
     }
 
@@ -645,7 +652,24 @@ impl Candidate {
 }
 
 fn own_copy(cx: &Context, number: u64, first: HostId, candidates: Vec<HostId>) -> ServiceCopy {
-    ServiceCopy { number, first, candidates, is_whole: true, log_bytes_max: own_limit(cx) }
+    let log_bytes_max = own_limit(cx);
+    ServiceCopy {
+        number,
+        first,
+        candidates,
+        is_whole: true,
+        log_bytes_max,
+        callers_listed_on: None,
+    }
+}
+
+/// A copy says that its callers are listed, so that a standby which lacks the list does not open the service to all.
+fn callers_listed_on(cx: &Context, server: &str, old: Option<&ServiceCopy>) -> Option<HostId> {
+    let host = cx.config.host;
+    match cx.rights.callers_of(&cx.config, server) {
+        Some(_) => (cx.config.placement.protocol() >= LIMITS_SINCE).then_some(host),
+        None => old?.callers_listed_on.filter(|&it| it != host),
+    }
 }
 
 /// A copy names it, so that a standby with a lower one knows so even if it has never heard from this host.

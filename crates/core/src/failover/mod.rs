@@ -100,7 +100,7 @@ impl Failover {
     }
 
     /// The limit of this host's log may have changed, and its copies name that.
-    pub fn handle_log_limit(&mut self) {
+    pub fn handle_policy(&mut self) {
         self.candidates.values_mut().for_each(Candidate::handle_map);
     }
 

@@ -124,6 +124,7 @@ impl Host {
                 marks: Default::default(),
                 observer: Default::default(),
                 users: Default::default(),
+                rights: Default::default(),
                 loopback: Default::default(),
                 config,
             },

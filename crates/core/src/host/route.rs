@@ -379,6 +379,7 @@ impl Host {
         let Self { cx, txns, streams, detector, sessions, .. } = self;
         sessions.remove(&session);
         cx.users.remove(&session);
+        cx.rights.forget(session);
         self.admission.handle_disconnected(session);
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);

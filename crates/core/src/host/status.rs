@@ -1,6 +1,6 @@
 //! What a host shows of itself, to its driver, its operator and tests.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{HostId, TxnId, fleet::ServiceState, local::Status};
 
@@ -106,7 +106,7 @@ impl Host {
     /// From now on, each server's redo leaves room for a checkpoint within so many bytes of the log.
     pub fn allow_log_bytes(&mut self, bytes: u64) {
         if self.cx.servers.log_bytes_max.replace(bytes) != Some(bytes) {
-            self.failover.handle_log_limit();
+            self.failover.handle_policy();
         }
         self.streams.set_quota(bytes);
     }
@@ -156,6 +156,17 @@ impl Host {
         self.detector.note_user(session, user);
         self.admission.note_user(session, user);
         self.cx.users.insert(session, user);
+    }
+
+    /// Says who is behind a session, for the servers that it calls.
+    pub fn note_client(&mut self, session: SessionId, client: crate::rights::Client) {
+        self.cx.rights.note(session, client);
+    }
+
+    /// From now on, only these may call the servers or services with these names.
+    pub fn allow_callers(&mut self, callers: BTreeMap<String, crate::rights::Callers>) {
+        self.cx.rights.callers = callers;
+        self.failover.handle_policy();
     }
 
     /// Says who is behind a session, for operators to see.

@@ -51,6 +51,7 @@ pub(crate) struct Server {
     /// The token that its present process has attached with.
     bookmark: Option<Bytes>,
     pub prepares_when_asked: bool,
+    pub heeds_read_only: bool,
     pub duty: Duty,
     /// Its present process has waited for the name while another held it.
     pub was_spare: bool,
@@ -278,6 +279,7 @@ impl Servers {
         server.takes_bookmarks = attach.takes_bookmarks();
         server.bookmark = attach.bookmark.as_deref().map(Bytes::copy_from_slice);
         server.prepares_when_asked = attach.prepares_when_asked();
+        server.heeds_read_only = attach.heeds_read_only();
         server.presence = Presence::Claimed(session);
         self.by_session.insert(session, id);
         Ok(())

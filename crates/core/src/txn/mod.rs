@@ -30,6 +30,7 @@ mod causes;
 mod chain;
 mod clocks;
 mod coordinator;
+mod credentials;
 mod left;
 mod messages;
 mod observed;

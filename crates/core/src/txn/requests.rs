@@ -51,6 +51,7 @@ impl Manager {
         let deadline = since + Duration::from_millis(begin.timeout_ms.into());
         let mut root = Branch::root(cx.now, txn, age, Owner::Working(session), deadline);
         root.user = cx.user(session);
+        root.credentials.note_owner(cx, session);
         root.observed.annotate(begin.label.as_deref(), begin.traceparent.as_deref());
         let begun = root.coordinator().map(|it| it.begun(begin.tag));
         self.table.insert(root);
@@ -302,7 +303,9 @@ impl Manager {
             let root = self.table.get_mut(token.txn)?;
             let (timeout_ms, coordinator) = (root.timeout_ms(cx.now), root.coordinator_mut()?);
             let Owner::HandedOver(secret) = coordinator.owner() else { return None };
-            is_same(&secret, &token.secret).then_some((timeout_ms, coordinator))
+            is_same(&secret, &token.secret).then_some(())?;
+            root.credentials.note_owner(cx, session);
+            Some((timeout_ms, root.coordinator_mut()?))
         });
         let Some((timeout_ms, coordinator)) = offered else {
             let why = "the token is used, forged or another host's, or its transaction is over";

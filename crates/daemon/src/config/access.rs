@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use amalgam_core::rights::{Callers, Users};
 use nix::{
     errno::Errno,
     unistd::{Group, User},
 };
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 
 /// What the kernel says of the process at the other end of a connection.
 #[derive(Clone, Debug)]
@@ -24,12 +25,78 @@ pub struct Identity {
 #[serde(default, deny_unknown_fields)]
 pub struct Access {
     clients: Vec<Who>,
+    /// Clients whose calls never write, whatever else is said of them.
+    readers: Vec<Who>,
     inspectors: Vec<Who>,
     admins: Vec<Who>,
     /// Their servers may follow those of any host, so neither a name nor an admin's rights here are enough.
     successors: Vec<Who>,
     /// There are no patterns and nobody is first to a name, so a log never changes hands by itself.
     services: BTreeMap<String, Vec<Who>>,
+    /// By the name of a server of this host, or of its service.
+    calls: BTreeMap<String, Calls>,
+}
+
+/// Who may call a server, from any host.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Calls {
+    #[serde(deserialize_with = "without_wildcard")]
+    callers: Vec<Remote>,
+    readers: Vec<Remote>,
+}
+
+/// Its users need not exist on this machine. A group must, since its members are looked up here.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "String")]
+enum Remote {
+    Users(Users),
+    Group(Who),
+}
+
+impl TryFrom<String> for Remote {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let is_odd = |it: char| it.is_whitespace() || it.is_control() || ",*".contains(it);
+        Ok(match (text.strip_prefix('@'), text.parse()) {
+            _ if text == "*" => Self::Users(Users::All),
+            _ if text.is_empty() || text.contains(is_odd) => {
+                return Err(format!("{text:?} is not one user or @group"));
+            }
+            (Some(group), _) if group.parse::<u32>().is_ok() => {
+                return Err(format!("give {text} by its name, since other hosts send no groups"));
+            }
+            (Some(_), _) => Self::Group(text.into()),
+            (None, Ok(uid)) => Self::Users(Users::Numbered(uid)),
+            (None, Err(_)) => Self::Users(Users::Named(text)),
+        })
+    }
+}
+
+/// It would let a reader write whose host does not show its name.
+fn without_wildcard<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Remote>, D::Error> {
+    let list = Vec::<Remote>::deserialize(from)?;
+    match list.iter().any(|it| matches!(it, Remote::Users(Users::All))) {
+        true => Err(de::Error::custom("only `readers` may have \"*\": name those who may write")),
+        false => Ok(list),
+    }
+}
+
+impl Remote {
+    fn users(&self) -> Users {
+        match self {
+            Self::Users(users) => users.clone(),
+            Self::Group(Who::Group(_, members)) => {
+                Users::Group(members.values().cloned().collect())
+            }
+            Self::Group(_) => Users::Group(Vec::new()),
+        }
+    }
+
+    fn group(&self) -> Option<&Who> {
+        if let Self::Group(who) = self { Some(who) } else { None }
+    }
 }
 
 /// Written `user` or `@group`, by name or by number.
@@ -116,11 +183,29 @@ impl Access {
         let administer = identity.is_trusted || identity.is_among(&self.admins);
         let serves = self.services.values().any(|holders| identity.is_among(holders));
         Rights {
-            transact: identity.is_trusted || serves || identity.is_among(&self.clients),
+            transact: identity.is_trusted
+                || serves
+                || identity.is_among(&self.clients)
+                || self.is_reader(identity),
             inspect: administer || identity.is_among(&self.inspectors),
             administer,
             follow: identity.is_trusted || serves && identity.is_among(&self.successors),
         }
+    }
+
+    pub fn is_reader(&self, identity: &Identity) -> bool {
+        identity.is_among(&self.readers)
+    }
+
+    /// Who may call each server that is not open to all.
+    pub fn callers(&self) -> BTreeMap<String, Callers> {
+        let callers = |Calls { callers, readers }: &Calls| {
+            let callers = callers.iter().map(|it| (it.users(), true));
+            Callers {
+                entries: callers.chain(readers.iter().map(|it| (it.users(), false))).collect(),
+            }
+        };
+        self.calls.iter().map(|(name, calls)| (name.clone(), callers(calls))).collect()
     }
 
     /// A listed name is closed even to the trusted, so that a service run as root by mistake fails.
@@ -133,7 +218,8 @@ impl Access {
         if identity.is_trusted {
             return Some("root");
         }
-        self.services.values().flatten().chain(&self.clients).find_map(|who| match who {
+        let lists = self.services.values().chain([&self.clients, &self.readers]);
+        lists.flatten().find_map(|who| match who {
             Who::User(uid, name) if *uid == identity.uid => name.as_deref(),
             Who::Group(_, members) => members.get(&identity.uid).map(String::as_str),
             _ => None,
@@ -149,8 +235,11 @@ impl Access {
     }
 
     fn everybody(&self) -> impl Iterator<Item = &Who> {
-        let lists = [&self.clients, &self.inspectors, &self.admins, &self.successors];
-        lists.into_iter().chain(self.services.values()).flatten()
+        let lists =
+            [&self.clients, &self.readers, &self.inspectors, &self.admins, &self.successors];
+        let remote = self.calls.values().flat_map(|it| it.callers.iter().chain(&it.readers));
+        let local = lists.into_iter().chain(self.services.values()).flatten();
+        local.chain(remote.filter_map(Remote::group))
     }
 
     /// The users and groups that this machine does not have.

@@ -15,7 +15,7 @@ mod turns;
 
 use std::collections::hash_map::Entry;
 
-use amalgam_core::deadlock::Entries;
+use amalgam_core::{deadlock::Entries, rights};
 use amalgam_wire::local::Notice;
 use rustc_hash::FxHashMap;
 
@@ -102,6 +102,14 @@ impl Guard {
             true => Ok(()),
             false => Err(format!("user {} has lost the right to this", client.identity.uid)),
         }
+    }
+
+    /// What the core needs to know of a client, for the servers that it calls.
+    pub fn vouch_for(&self, Client { identity, .. }: &Client) -> rights::Client {
+        let user = self.access.name_of(identity).unwrap_or_default().into();
+        let shown =
+            amalgam_wire::Identity { user, uid: identity.uid, host: self.host, server: None };
+        rights::Client { identity: shown.into(), is_reader: self.access.is_reader(identity) }
     }
 
     /// `room` is how many connections the daemon can have. Nobody gets more than half of them.

@@ -181,6 +181,7 @@ impl Sessions {
         }
         if let (Request::Hello(_), Some(session)) = (&request, self.open.get(&id)) {
             host.note_user(id, session.client.identity.uid);
+            host.note_client(id, self.guard.vouch_for(&session.client));
             host.note_process(id, session.client.identity.pid, session.client.identity.uid);
         }
         host.allow_log_bytes(self.guard.log_bytes_max());
@@ -212,7 +213,11 @@ impl Sessions {
         let HostConfig { access, limits, copy, .. } = config;
         self.reloaded = Some(copy);
         let unknown = warn_of_unknown(&access);
+        host.allow_callers(access.callers());
         self.guard.reload(access, limits);
+        for (&id, session) in self.open.iter().filter(|(_, it)| it.hearing != Hearing::Never) {
+            host.note_client(id, self.guard.vouch_for(&session.client));
+        }
         host.allow_log_bytes(self.guard.log_bytes_max());
         tracing::info!("reloaded [access] and [limits]");
         let reviews = self.open.iter_mut().map(|(&id, it)| (id, self.guard.review(&mut it.client)));

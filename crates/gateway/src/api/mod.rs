@@ -1,6 +1,7 @@
 //! The routes. Their doc comments and types also make the OpenAPI file.
 
 mod calls;
+mod credential;
 mod handle;
 mod owners;
 mod plans;

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::{Handle, InPath, Response, Routes, Segment, Shared};
+use super::{Handle, InPath, Response, Routes, Segment, Shared, credential::Credential};
 use crate::{
     Gateway,
     json::{Data, Json},
@@ -55,6 +55,8 @@ struct Taken {
     /// The transaction's public id.
     id: String,
     request: Data,
+    #[serde(flatten)]
+    credential: Credential,
     /// Only in a traced transaction: the parent for the handler's own spans.
     #[serde(skip_serializing_if = "Option::is_none")]
     traceparent: Option<String>,
@@ -76,6 +78,7 @@ async fn next_call(
         handle: session.handle.clone(),
         id: session.caller.id().to_string(),
         request: request.into(),
+        credential: Credential::of(&session.caller),
         traceparent: session.caller.traceparent().map(Into::into),
     });
     Ok(Json(Polled { call }))
@@ -96,6 +99,8 @@ struct Joined {
     handle: String,
     /// The transaction's public id.
     id: String,
+    #[serde(flatten)]
+    credential: Credential,
 }
 
 /// Redeem a token that came over your own transport, and become a handler in its transaction.
@@ -103,7 +108,8 @@ struct Joined {
     request_body = Join, responses((status = OK, body = Joined)))]
 async fn join(State(gateway): Shared, Json(it): Json<Join>) -> Response<Joined> {
     let session = gateway.service(&it.service.unwrap_or_default())?.join(it.token).await?;
-    Ok(Json(Joined { handle: session.handle.clone(), id: session.caller.id().to_string() }))
+    let (id, credential) = (session.caller.id().to_string(), Credential::of(&session.caller));
+    Ok(Json(Joined { handle: session.handle.clone(), id, credential }))
 }
 
 #[derive(Deserialize, Hash, ToSchema)]

@@ -45,6 +45,7 @@ impl<S: Server> Door<Visit<S>> {
                 prepares_when_asked: Some(S::PREPARES_WHEN_ASKED),
                 can_interrupt: coordinator_log,
                 marks_cuts: Some(S::MARKS_CUTS),
+                heeds_read_only: Some(S::HEEDS_READ_ONLY),
                 ..Attach::default()
             };
             let attached = match socket.run_until(link.ask(attach)).await? {

@@ -74,6 +74,13 @@ pub trait Server: Send + Sync {
     /// backups of its own that can go back to a named point. See `journal/backups.md`.
     const MARKS_CUTS: bool = false;
 
+    /// Whether the server changes nothing for a call that [is read-only](Caller::is_read_only), neither in its
+    /// handler nor later. If not, and unless it is stateless, such a call is vetoed before it arrives.
+    ///
+    /// It lets in the users who may only read, and gains no speed. It is off because the SDK cannot see what a
+    /// handler changes. Turn it on once each of them checks. See `journal/who-may-call.md`.
+    const HEEDS_READ_ONLY: bool = false;
+
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step. With
     /// the coordinator log it may be stopped some time before `end`, and the locks must stay until then.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;

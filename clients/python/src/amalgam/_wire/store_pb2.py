@@ -25,33 +25,43 @@ _sym_db = _symbol_database.Default()
 from amalgam._wire import txn_pb2 as amalgam_dot___wire_dot_txn__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19\x61malgam/_wire/store.proto\x12\ramalgam.store\x1a\x17\x61malgam/_wire/txn.proto\"\xaf\x02\n\x0cStoreRequest\x12\x30\n\x0b\x66ind_result\x18\x01 \x01(\x0b\x32\x19.amalgam.store.FindResultH\x00\x12\x30\n\x0bkeep_result\x18\x02 \x01(\x0b\x32\x19.amalgam.store.KeepResultH\x00\x12%\n\x05\x66\x65tch\x18\x03 \x01(\x0b\x32\x14.amalgam.store.FetchH\x00\x12\x31\n\x0b\x61\x63knowledge\x18\x04 \x01(\x0b\x32\x1a.amalgam.store.AcknowledgeH\x00\x12\x36\n\x0e\x64\x65lete_expired\x18\x05 \x01(\x0b\x32\x1c.amalgam.store.DeleteExpiredH\x00\x12!\n\x04user\x18\x0f \x01(\x0b\x32\x13.amalgam.store.UserB\x06\n\x04kind\"!\n\x04User\x12\x0b\n\x03uid\x18\x01 \x02(\r\x12\x0c\n\x04name\x18\x02 \x02(\t\"\x1f\n\x0cSavedReplies\x12\x0f\n\x07replies\x18\x01 \x03(\x0c\"\xaa\x01\n\nStoreReply\x12\x0e\n\x06result\x18\x01 \x01(\x0c\x12$\n\x06\x65vents\x18\x02 \x03(\x0b\x32\x14.amalgam.store.Event\x12&\n\npublishers\x18\x03 \x03(\x0b\x32\x12.amalgam.txn.TxnId\x12\x13\n\x0bhas_expired\x18\x04 \x01(\x08\x12)\n\x08\x65ncoding\x18\x05 \x01(\x0e\x32\x17.amalgam.store.Encoding\".\n\nFindResult\x12\x0b\n\x03key\x18\x01 \x02(\x0c\x12\x13\n\x0b\x66ingerprint\x18\x02 \x02(\x0c\"\x84\x01\n\nKeepResult\x12*\n\x07request\x18\x01 \x02(\x0b\x32\x19.amalgam.store.FindResult\x12\x0e\n\x06result\x18\x02 \x02(\x0c\x12\x0f\n\x07keep_ms\x18\x03 \x02(\x04\x12)\n\x08\x65ncoding\x18\x04 \x01(\x0e\x32\x17.amalgam.store.Encoding\"\x0f\n\rDeleteExpired\"*\n\x05\x46\x65tch\x12\r\n\x05topic\x18\x01 \x02(\t\x12\x12\n\nheld_after\x18\x02 \x01(\x0c\"D\n\x05\x45vent\x12\x10\n\x08position\x18\x01 \x02(\x0c\x12\n\n\x02id\x18\x02 \x02(\t\x12\x0c\n\x04\x64\x61ta\x18\x03 \x02(\x0c\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\"c\n\x0b\x41\x63knowledge\x12\r\n\x05topic\x18\x01 \x02(\t\x12\x11\n\tpositions\x18\x02 \x03(\x0c\x12\x10\n\x08receipts\x18\x03 \x03(\x0c\x12\x0e\n\x06reader\x18\x04 \x01(\x06\x12\x10\n\x08\x63laim_ms\x18\x05 \x01(\r*\\\n\x08\x45ncoding\x12\x12\n\x0e\x45NCODING_BYTES\x10\x00\x12\x11\n\rENCODING_TEXT\x10\x01\x12\x13\n\x0f\x45NCODING_PICKLE\x10\x02\x12\x14\n\x10\x45NCODING_REPLIES\x10\x03')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19\x61malgam/_wire/store.proto\x12\ramalgam.store\x1a\x17\x61malgam/_wire/txn.proto\"\xa4\x03\n\x0cStoreRequest\x12\x30\n\x0b\x66ind_result\x18\x01 \x01(\x0b\x32\x19.amalgam.store.FindResultH\x00\x12\x30\n\x0bkeep_result\x18\x02 \x01(\x0b\x32\x19.amalgam.store.KeepResultH\x00\x12%\n\x05\x66\x65tch\x18\x03 \x01(\x0b\x32\x14.amalgam.store.FetchH\x00\x12\x31\n\x0b\x61\x63knowledge\x18\x04 \x01(\x0b\x32\x1a.amalgam.store.AcknowledgeH\x00\x12\x36\n\x0e\x64\x65lete_expired\x18\x05 \x01(\x0b\x32\x1c.amalgam.store.DeleteExpiredH\x00\x12%\n\x05pause\x18\x06 \x01(\x0b\x32\x14.amalgam.store.PauseH\x00\x12\'\n\x06resume\x18\x07 \x01(\x0b\x32\x15.amalgam.store.ResumeH\x00\x12#\n\x04read\x18\x08 \x01(\x0b\x32\x13.amalgam.store.ReadH\x00\x12!\n\x04user\x18\x0f \x01(\x0b\x32\x13.amalgam.store.UserB\x06\n\x04kind\"!\n\x04User\x12\x0b\n\x03uid\x18\x01 \x02(\r\x12\x0c\n\x04name\x18\x02 \x02(\t\"\x1f\n\x0cSavedReplies\x12\x0f\n\x07replies\x18\x01 \x03(\x0c\"\x87\x02\n\nStoreReply\x12\x0e\n\x06result\x18\x01 \x01(\x0c\x12$\n\x06\x65vents\x18\x02 \x03(\x0b\x32\x14.amalgam.store.Event\x12&\n\npublishers\x18\x03 \x03(\x0b\x32\x12.amalgam.txn.TxnId\x12\x13\n\x0bhas_expired\x18\x04 \x01(\x08\x12)\n\x08\x65ncoding\x18\x05 \x01(\x0e\x32\x17.amalgam.store.Encoding\x12#\n\x07writers\x18\x06 \x03(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0f\n\x07is_open\x18\x07 \x01(\x08\x12%\n\x07\x65ntries\x18\x08 \x03(\x0b\x32\x14.amalgam.store.Entry\".\n\nFindResult\x12\x0b\n\x03key\x18\x01 \x02(\x0c\x12\x13\n\x0b\x66ingerprint\x18\x02 \x02(\x0c\"\x84\x01\n\nKeepResult\x12*\n\x07request\x18\x01 \x02(\x0b\x32\x19.amalgam.store.FindResult\x12\x0e\n\x06result\x18\x02 \x02(\x0c\x12\x0f\n\x07keep_ms\x18\x03 \x02(\x04\x12)\n\x08\x65ncoding\x18\x04 \x01(\x0e\x32\x17.amalgam.store.Encoding\"\x0f\n\rDeleteExpired\"*\n\x05\x46\x65tch\x12\r\n\x05topic\x18\x01 \x02(\t\x12\x12\n\nheld_after\x18\x02 \x01(\x0c\"D\n\x05\x45vent\x12\x10\n\x08position\x18\x01 \x02(\x0c\x12\n\n\x02id\x18\x02 \x02(\t\x12\x0c\n\x04\x64\x61ta\x18\x03 \x02(\x0c\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\"c\n\x0b\x41\x63knowledge\x12\r\n\x05topic\x18\x01 \x02(\t\x12\x11\n\tpositions\x18\x02 \x03(\x0c\x12\x10\n\x08receipts\x18\x03 \x03(\x0c\x12\x0e\n\x06reader\x18\x04 \x01(\x06\x12\x10\n\x08\x63laim_ms\x18\x05 \x01(\r\"\"\n\x05Pause\x12\r\n\x05round\x18\x01 \x02(\r\x12\n\n\x02ms\x18\x02 \x02(\r\"=\n\x06Resume\x12\r\n\x05round\x18\x01 \x02(\r\x12$\n\x08included\x18\x02 \x03(\x0b\x32\x12.amalgam.txn.TxnId\"+\n\x07Working\x12 \n\x04txns\x18\x01 \x03(\x0b\x32\x12.amalgam.txn.TxnId\"2\n\x04Read\x12\r\n\x05start\x18\x01 \x02(\x0c\x12\x0b\n\x03\x65nd\x18\x02 \x01(\x0c\x12\x0e\n\x06offset\x18\x03 \x01(\x04\"3\n\x05\x45ntry\x12\x0b\n\x03key\x18\x01 \x02(\x0c\x12\r\n\x05value\x18\x02 \x02(\x0c\x12\x0e\n\x06is_cut\x18\x03 \x01(\x08*\\\n\x08\x45ncoding\x12\x12\n\x0e\x45NCODING_BYTES\x10\x00\x12\x11\n\rENCODING_TEXT\x10\x01\x12\x13\n\x0f\x45NCODING_PICKLE\x10\x02\x12\x14\n\x10\x45NCODING_REPLIES\x10\x03')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'amalgam._wire.store_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_ENCODING']._serialized_start=1031
-  _globals['_ENCODING']._serialized_end=1123
+  _globals['_ENCODING']._serialized_start=1490
+  _globals['_ENCODING']._serialized_end=1582
   _globals['_STOREREQUEST']._serialized_start=70
-  _globals['_STOREREQUEST']._serialized_end=373
-  _globals['_USER']._serialized_start=375
-  _globals['_USER']._serialized_end=408
-  _globals['_SAVEDREPLIES']._serialized_start=410
-  _globals['_SAVEDREPLIES']._serialized_end=441
-  _globals['_STOREREPLY']._serialized_start=444
-  _globals['_STOREREPLY']._serialized_end=614
-  _globals['_FINDRESULT']._serialized_start=616
-  _globals['_FINDRESULT']._serialized_end=662
-  _globals['_KEEPRESULT']._serialized_start=665
-  _globals['_KEEPRESULT']._serialized_end=797
-  _globals['_DELETEEXPIRED']._serialized_start=799
-  _globals['_DELETEEXPIRED']._serialized_end=814
-  _globals['_FETCH']._serialized_start=816
-  _globals['_FETCH']._serialized_end=858
-  _globals['_EVENT']._serialized_start=860
-  _globals['_EVENT']._serialized_end=928
-  _globals['_ACKNOWLEDGE']._serialized_start=930
-  _globals['_ACKNOWLEDGE']._serialized_end=1029
+  _globals['_STOREREQUEST']._serialized_end=490
+  _globals['_USER']._serialized_start=492
+  _globals['_USER']._serialized_end=525
+  _globals['_SAVEDREPLIES']._serialized_start=527
+  _globals['_SAVEDREPLIES']._serialized_end=558
+  _globals['_STOREREPLY']._serialized_start=561
+  _globals['_STOREREPLY']._serialized_end=824
+  _globals['_FINDRESULT']._serialized_start=826
+  _globals['_FINDRESULT']._serialized_end=872
+  _globals['_KEEPRESULT']._serialized_start=875
+  _globals['_KEEPRESULT']._serialized_end=1007
+  _globals['_DELETEEXPIRED']._serialized_start=1009
+  _globals['_DELETEEXPIRED']._serialized_end=1024
+  _globals['_FETCH']._serialized_start=1026
+  _globals['_FETCH']._serialized_end=1068
+  _globals['_EVENT']._serialized_start=1070
+  _globals['_EVENT']._serialized_end=1138
+  _globals['_ACKNOWLEDGE']._serialized_start=1140
+  _globals['_ACKNOWLEDGE']._serialized_end=1239
+  _globals['_PAUSE']._serialized_start=1241
+  _globals['_PAUSE']._serialized_end=1275
+  _globals['_RESUME']._serialized_start=1277
+  _globals['_RESUME']._serialized_end=1338
+  _globals['_WORKING']._serialized_start=1340
+  _globals['_WORKING']._serialized_end=1383
+  _globals['_READ']._serialized_start=1385
+  _globals['_READ']._serialized_end=1435
+  _globals['_ENTRY']._serialized_start=1437
+  _globals['_ENTRY']._serialized_end=1488
 # @@protoc_insertion_point(module_scope)

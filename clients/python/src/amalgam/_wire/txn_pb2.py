@@ -24,31 +24,33 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17\x61malgam/_wire/txn.proto\x12\x0b\x61malgam.txn\"6\n\x05TxnId\x12\r\n\x05\x62irth\x18\x01 \x02(\r\x12\x0c\n\x04term\x18\x02 \x02(\x04\x12\x10\n\x08sequence\x18\x03 \x02(\x04\"\'\n\x05Stamp\x12\x0c\n\x04term\x18\x01 \x02(\x04\x12\x10\n\x08sequence\x18\x02 \x02(\x04\"U\n\x04Wait\x12\"\n\x06waiter\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0c\n\x04host\x18\x02 \x02(\r\x12\x0e\n\x06server\x18\x03 \x02(\t\x12\x0b\n\x03key\x18\x04 \x02(\x0c\"\x84\x01\n\x05\x41\x62ort\x12#\n\x06reason\x18\x01 \x02(\x0e\x32\x13.amalgam.txn.Reason\x12\x0e\n\x06\x64\x65tail\x18\x02 \x02(\t\x12 \n\x05\x63ycle\x18\x03 \x03(\x0b\x32\x11.amalgam.txn.Wait\x12\x11\n\tlost_host\x18\x04 \x01(\r\x12\x11\n\tplan_call\x18\x64 \x01(\r\"{\n\nCallResult\x12\x0f\n\x05reply\x18\x01 \x01(\x0cH\x00\x12\x12\n\x08rejected\x18\x02 \x01(\tH\x00\x12%\n\x07\x61\x62orted\x18\x03 \x01(\x0b\x32\x12.amalgam.txn.AbortH\x00\x12\x17\n\x0f\x63hanged_nothing\x18\x04 \x01(\x08\x42\x08\n\x06\x61nswer*m\n\x05Style\x12\x13\n\x0fSTYLE_STATELESS\x10\x00\x12\x13\n\x0fSTYLE_IMMEDIATE\x10\x01\x12\x12\n\x0eSTYLE_STANDARD\x10\x02\x12\x11\n\rSTYLE_DELAYED\x10\x03\x12\x13\n\x0fSTYLE_TWO_PHASE\x10\x04*S\n\x04Vote\x12\x0e\n\nVOTE_ABORT\x10\x00\x12\x12\n\x0eVOTE_READ_ONLY\x10\x01\x12\x11\n\rVOTE_VOLATILE\x10\x02\x12\x14\n\x10VOTE_RECOVERABLE\x10\x03*\x98\x01\n\x06Reason\x12\x12\n\x0eREASON_FAILURE\x10\x00\x12\x13\n\x0fREASON_DEADLOCK\x10\x01\x12\x12\n\x0eREASON_TIMEOUT\x10\x02\x12\x14\n\x10REASON_REQUESTED\x10\x03\x12\x11\n\rREASON_VETOED\x10\x04\x12\x13\n\x0fREASON_OVERLOAD\x10\x05\x12\x13\n\x0fREASON_CONFLICT\x10\x06*c\n\x07Outcome\x12\x15\n\x11OUTCOME_UNDECIDED\x10\x00\x12\x15\n\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n\x0fOUTCOME_ABORTED\x10\x02\x12\x15\n\x11OUTCOME_FORGOTTEN\x10\x03*p\n\x0bPredecessor\x12\x19\n\x15PREDECESSOR_UNREACHED\x10\x00\x12\x14\n\x10PREDECESSOR_TOLD\x10\x01\x12\x17\n\x13PREDECESSOR_RUNNING\x10\x02\x12\x17\n\x13PREDECESSOR_UNKNOWN\x10\x03')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17\x61malgam/_wire/txn.proto\x12\x0b\x61malgam.txn\"6\n\x05TxnId\x12\r\n\x05\x62irth\x18\x01 \x02(\r\x12\x0c\n\x04term\x18\x02 \x02(\x04\x12\x10\n\x08sequence\x18\x03 \x02(\x04\"\'\n\x05Stamp\x12\x0c\n\x04term\x18\x01 \x02(\x04\x12\x10\n\x08sequence\x18\x02 \x02(\x04\"C\n\x08Identity\x12\x0c\n\x04user\x18\x01 \x02(\t\x12\x0b\n\x03uid\x18\x02 \x02(\r\x12\x0c\n\x04host\x18\x03 \x02(\r\x12\x0e\n\x06server\x18\x04 \x01(\t\"U\n\x04Wait\x12\"\n\x06waiter\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0c\n\x04host\x18\x02 \x02(\r\x12\x0e\n\x06server\x18\x03 \x02(\t\x12\x0b\n\x03key\x18\x04 \x02(\x0c\"\x84\x01\n\x05\x41\x62ort\x12#\n\x06reason\x18\x01 \x02(\x0e\x32\x13.amalgam.txn.Reason\x12\x0e\n\x06\x64\x65tail\x18\x02 \x02(\t\x12 \n\x05\x63ycle\x18\x03 \x03(\x0b\x32\x11.amalgam.txn.Wait\x12\x11\n\tlost_host\x18\x04 \x01(\r\x12\x11\n\tplan_call\x18\x64 \x01(\r\"{\n\nCallResult\x12\x0f\n\x05reply\x18\x01 \x01(\x0cH\x00\x12\x12\n\x08rejected\x18\x02 \x01(\tH\x00\x12%\n\x07\x61\x62orted\x18\x03 \x01(\x0b\x32\x12.amalgam.txn.AbortH\x00\x12\x17\n\x0f\x63hanged_nothing\x18\x04 \x01(\x08\x42\x08\n\x06\x61nswer*m\n\x05Style\x12\x13\n\x0fSTYLE_STATELESS\x10\x00\x12\x13\n\x0fSTYLE_IMMEDIATE\x10\x01\x12\x12\n\x0eSTYLE_STANDARD\x10\x02\x12\x11\n\rSTYLE_DELAYED\x10\x03\x12\x13\n\x0fSTYLE_TWO_PHASE\x10\x04*S\n\x04Vote\x12\x0e\n\nVOTE_ABORT\x10\x00\x12\x12\n\x0eVOTE_READ_ONLY\x10\x01\x12\x11\n\rVOTE_VOLATILE\x10\x02\x12\x14\n\x10VOTE_RECOVERABLE\x10\x03*\x98\x01\n\x06Reason\x12\x12\n\x0eREASON_FAILURE\x10\x00\x12\x13\n\x0fREASON_DEADLOCK\x10\x01\x12\x12\n\x0eREASON_TIMEOUT\x10\x02\x12\x14\n\x10REASON_REQUESTED\x10\x03\x12\x11\n\rREASON_VETOED\x10\x04\x12\x13\n\x0fREASON_OVERLOAD\x10\x05\x12\x13\n\x0fREASON_CONFLICT\x10\x06*c\n\x07Outcome\x12\x15\n\x11OUTCOME_UNDECIDED\x10\x00\x12\x15\n\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n\x0fOUTCOME_ABORTED\x10\x02\x12\x15\n\x11OUTCOME_FORGOTTEN\x10\x03*p\n\x0bPredecessor\x12\x19\n\x15PREDECESSOR_UNREACHED\x10\x00\x12\x14\n\x10PREDECESSOR_TOLD\x10\x01\x12\x17\n\x13PREDECESSOR_RUNNING\x10\x02\x12\x17\n\x13PREDECESSOR_UNKNOWN\x10\x03')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'amalgam._wire.txn_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_STYLE']._serialized_start=484
-  _globals['_STYLE']._serialized_end=593
-  _globals['_VOTE']._serialized_start=595
-  _globals['_VOTE']._serialized_end=678
-  _globals['_REASON']._serialized_start=681
-  _globals['_REASON']._serialized_end=833
-  _globals['_OUTCOME']._serialized_start=835
-  _globals['_OUTCOME']._serialized_end=934
-  _globals['_PREDECESSOR']._serialized_start=936
-  _globals['_PREDECESSOR']._serialized_end=1048
+  _globals['_STYLE']._serialized_start=553
+  _globals['_STYLE']._serialized_end=662
+  _globals['_VOTE']._serialized_start=664
+  _globals['_VOTE']._serialized_end=747
+  _globals['_REASON']._serialized_start=750
+  _globals['_REASON']._serialized_end=902
+  _globals['_OUTCOME']._serialized_start=904
+  _globals['_OUTCOME']._serialized_end=1003
+  _globals['_PREDECESSOR']._serialized_start=1005
+  _globals['_PREDECESSOR']._serialized_end=1117
   _globals['_TXNID']._serialized_start=40
   _globals['_TXNID']._serialized_end=94
   _globals['_STAMP']._serialized_start=96
   _globals['_STAMP']._serialized_end=135
-  _globals['_WAIT']._serialized_start=137
-  _globals['_WAIT']._serialized_end=222
-  _globals['_ABORT']._serialized_start=225
-  _globals['_ABORT']._serialized_end=357
-  _globals['_CALLRESULT']._serialized_start=359
-  _globals['_CALLRESULT']._serialized_end=482
+  _globals['_IDENTITY']._serialized_start=137
+  _globals['_IDENTITY']._serialized_end=204
+  _globals['_WAIT']._serialized_start=206
+  _globals['_WAIT']._serialized_end=291
+  _globals['_ABORT']._serialized_start=294
+  _globals['_ABORT']._serialized_end=426
+  _globals['_CALLRESULT']._serialized_start=428
+  _globals['_CALLRESULT']._serialized_end=551
 # @@protoc_insertion_point(module_scope)

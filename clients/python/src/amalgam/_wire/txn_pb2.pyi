@@ -88,6 +88,18 @@ class Stamp(_message.Message):
     sequence: int
     def __init__(self, term: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
 
+class Identity(_message.Message):
+    __slots__ = ("user", "uid", "host", "server")
+    USER_FIELD_NUMBER: _ClassVar[int]
+    UID_FIELD_NUMBER: _ClassVar[int]
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    SERVER_FIELD_NUMBER: _ClassVar[int]
+    user: str
+    uid: int
+    host: int
+    server: str
+    def __init__(self, user: _Optional[str] = ..., uid: _Optional[int] = ..., host: _Optional[int] = ..., server: _Optional[str] = ...) -> None: ...
+
 class Wait(_message.Message):
     __slots__ = ("waiter", "host", "server", "key")
     WAITER_FIELD_NUMBER: _ClassVar[int]

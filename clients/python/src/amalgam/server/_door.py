@@ -110,14 +110,15 @@ def door(
     recover: Callable[[Start], Awaitable[S]],
     *,
     socket: Path | None = None,
-    # `serve` says what each of these three gains, why it is off and when to turn it on. See
-    # journal/heirs.md, coordinator-log.md and bugs/set-back-host-undoes-an-unread-offer.md.
+    # `serve` says what each of these gains, why it is off and when to turn it on. See journal/
+    # heirs.md, coordinator-log.md, bugs/set-back-host-undoes-an-unread-offer.md, who-may-call.md.
     can_bequeath: bool = False,
     coordinator_log: bool = False,
     prepares_when_asked: bool = False,
+    heeds_read_only: bool = False,
 ) -> Door[Visit[S]]:
     """Like `serve`, for a server that also takes work that comes with a token."""
-    traits = can_bequeath, coordinator_log, prepares_when_asked
+    traits = can_bequeath, coordinator_log, prepares_when_asked, heeds_read_only
     return Door(
         socket,
         lambda link: attach(link, name, style, recover, *traits),

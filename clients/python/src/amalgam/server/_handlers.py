@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from .._credential import credential_of
 from .._errors import (
     Aborted,
     Error,
@@ -128,6 +129,7 @@ class Handlers(abc.ABC):
         terms = invoke.late, invoke.marks, invoke.timeout_ms, len(invoke.callers)
         call = Call(self._link, txn, invoke.age, invoke.call, *terms)
         call.traceparent = invoke.traceparent or None
+        call._credential = credential_of(invoke)
         return call
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

@@ -49,6 +49,10 @@ async def serve(
     # so that a server which says nothing is safe. Turn it on if nothing is prepared outside the log
     # before `vote`. See journal/bugs/set-back-host-undoes-an-unread-offer.md.
     prepares_when_asked: bool = False,
+    # It lets in the users who may only read, and gains no speed. It is off because the SDK cannot
+    # see what a handler changes. Turn it on once each checks `Call.is_read_only`, and raises
+    # `Vetoed` rather than write. See journal/who-may-call.md.
+    heeds_read_only: bool = False,
 ) -> NoReturn:
     """Serves calls to `name`, through any number of restarts of the daemon.
 
@@ -61,7 +65,7 @@ async def serve(
     This raises `Refused` if the name is taken, and whatever `recover`, `offer`, `end` or
     `checkpoint` raises.
     """
-    traits = can_bequeath, coordinator_log, prepares_when_asked
+    traits = can_bequeath, coordinator_log, prepares_when_asked, heeds_read_only
     await keep_connected(socket, lambda link: attach(link, name, style, recover, *traits))
 
 
@@ -111,6 +115,7 @@ async def attach(
     can_bequeath: bool,
     coordinator_log: bool,
     prepares_when_asked: bool,
+    heeds_read_only: bool,
 ) -> Session:
     link.server_name = name
     request = local.Attach(
@@ -119,6 +124,7 @@ async def attach(
         can_bequeath=can_bequeath,
         coordinator_log=coordinator_log,
         prepares_when_asked=prepares_when_asked,
+        heeds_read_only=heeds_read_only,
         can_interrupt=coordinator_log,
     )
     attached: local.Attached = await answer(link.ask(request))

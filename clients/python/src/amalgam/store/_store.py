@@ -98,10 +98,10 @@ class _Session(Handlers):
                 elif len(event) == 1:
                     self._stop_calls(TxnId(*event[0]), once=True)
                 else:
-                    txn, age, number, is_late, marks, timeout, request, traceparent, callers = event
+                    txn, age, number, is_late, marks, timeout, request, context, callers = event
                     terms = is_late, marks, timeout, callers
                     call = Call(self._link, TxnId(*txn), age, number, *terms)
-                    call.traceparent = traceparent
+                    call.traceparent, call._credential = context
                     self._start(call, number, partial(self._handle, request))
         except Exception as error:
             return self._link.close(error)

@@ -69,6 +69,7 @@ impl Branch {
             self.stage.make_late();
         }
         self.calls.lineages.expect(&call.lineage, &call.tasks);
+        self.credentials.expect(call);
         Ok(())
     }
 
@@ -139,6 +140,12 @@ impl Branch {
             return self.fail_call(cx, shared, caller, abort);
         }
         let Some(stamp) = self.track(cx, shared, caller, Callee::Peer(host)) else { return };
+        if let Err(abort) = self.credentials.check_departure(cx, stamp.sequence) {
+            self.untrack(cx, shared, stamp.sequence);
+            return self.fail_call(cx, shared, caller, abort);
+        }
+        let credential = self.credentials.of(stamp.sequence);
+        let ([owner, called_by], is_read_only) = (credential.fields(), credential.is_read_only);
         self.participant.note_output();
         // A confirmation must also find out a host that has been taken over.
         let waives_proof = self.waiver.extends_to_callees(cx)
@@ -164,6 +171,9 @@ impl Branch {
             user: Some(self.user).filter(|&it| it != 0),
             lineage: self.calls.lineages.of(stamp.sequence).to_vec(),
             tasks: self.calls.lineages.tasks(stamp.sequence).to_vec(),
+            owner,
+            caller: called_by,
+            is_read_only: is_read_only.then_some(true),
         };
         let digest = self.tree.make_call(host, &call);
         self.calls.note_sent(stamp, digest);
@@ -204,6 +214,8 @@ impl Branch {
             _ => 0,
         };
         self.calls.start(cx, stamp, (caller, callee), digest);
+        let is_by_owner = caller.within().is_none() && !self.is_late();
+        self.credentials.add(cx, stamp.sequence, caller, is_by_owner);
         self.moved_at = cx.now;
         Some(stamp)
     }
@@ -230,6 +242,7 @@ impl Branch {
         abort: Option<&Abort>,
     ) {
         shared.calls.remove(&call.stamp.sequence);
+        self.credentials.remove(call.stamp.sequence);
         self.observed.end_call(cx, self.txn, call, abort);
     }
 }

@@ -31,6 +31,7 @@ impl Branch {
         };
         Ok(Self {
             user: self.user,
+            credentials: self.credentials.for_heir(),
             participant,
             waiver: self.waiver,
             tree: self.tree.for_heir(hosts, self.is_root()),

@@ -48,6 +48,7 @@ use crate::{
         causes::lost_its_part,
         chain::Chain,
         coordinator::{Coordinator, owner::Owner},
+        credentials::Credentials,
         observed::Observed,
         participant::{Participant, deliveries::Deliveries},
         recovery::inquiry::Inquiry,
@@ -83,6 +84,7 @@ pub(super) struct Branch {
     withheld: Withheld,
     waiver: Waiver,
     inquiry: Inquiry,
+    pub credentials: Credentials,
     pub chain: Chain,
     pub observed: Observed,
 }
@@ -209,6 +211,7 @@ impl Branch {
             withheld: Withheld::default(),
             waiver: Waiver::default(),
             inquiry: Inquiry::default(),
+            credentials: Credentials::default(),
             chain: Chain::default(),
             observed: Observed::default(),
         }

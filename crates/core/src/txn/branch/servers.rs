@@ -98,7 +98,14 @@ impl Branch {
             self.fail(cx, shared, abort);
             return invocation.give_up(cx);
         }
+        if let Err(abort) = self.check_rights(cx, &invocation) {
+            cx.out.count("calls_forbidden");
+            invocation.bearer.into_iter().for_each(|(to, tag)| refuse(cx, to, tag, abort.clone()));
+            return self.fail(cx, shared, abort);
+        }
         let Invocation { txn, call, server, payload, bearer } = invocation;
+        let credential = self.credentials.of(call);
+        let ([owner, caller], is_read_only) = (credential.fields(), credential.is_read_only);
         let stamp = shared.next_stamp();
         if self.participant.enlist(cx, server, stamp) {
             self.tree.rest_on(HostTerm { host: cx.config.host, term: stamp.term });
@@ -118,10 +125,24 @@ impl Branch {
             callers: self.calls.lineages.callers(call),
             tasks: self.calls.lineages.tasks(call).to_vec(),
             has_lineage: Some(true),
+            owner,
+            caller,
+            is_read_only: is_read_only.then_some(true),
             parent: (self.calls.lineages.ancestors(cx.config.host, call))
                 .find(|&it| self.calls.is_for(it, server)),
         };
         cx.servers.invoke(server, user, invoke, cx.out);
+    }
+
+    /// A last call needs no right, since the server has asked for it.
+    fn check_rights(&mut self, cx: &TxnContext, invocation: &Invocation) -> Result<(), Abort> {
+        let Some(payload) = &invocation.payload else { return Ok(()) };
+        let credential = self.credentials.of(invocation.call);
+        let terms = (credential.caller(), credential.is_read_only);
+        if cx.rights.judge(cx, &cx.servers[invocation.server], terms, payload)? {
+            self.credentials.restrict(invocation.call);
+        }
+        Ok(())
     }
 
     /// A server writes a record for the transaction. False if the record cannot count.

@@ -87,6 +87,7 @@ impl Attempt<'_> {
         delta: i64,
         bounds: impl RangeBounds<i64>,
     ) -> Result<bool, Stop> {
+        self.ensure_may_write()?;
         check_key(key)?;
         check_size("a key and its value", key.len() + COUNTER_BYTES_MAX, ENTRY_BYTES_MAX)?;
         let inclusive = |bound: Bound<&i64>, step, widest| match bound {
@@ -141,8 +142,19 @@ impl Attempt<'_> {
         Ok([REPLY_PREFIX, &reply.encode_to_vec()].concat().into())
     }
 
+    fn ensure_may_write(&mut self) -> Result<(), Stop> {
+        match self.machine.parts.get_mut(&self.txn) {
+            Some(part) if part.read_only_calls.contains(&self.call) => {
+                part.doomed = true;
+                Err(Stop::Aborted(crate::write_by_reader()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The last chance to wait, before the calls of [`Self::set_reserved`] that make up one change.
     pub(super) fn prepare_to_write(&mut self) -> Result<(), Stop> {
+        self.ensure_may_write()?;
         self.machine.admit(self.txn, true)?;
         Ok(self.machine.wait_for_log(self.txn)?)
     }

@@ -136,6 +136,8 @@ struct Part {
     twins: Twins,
     /// Of its calls that are running.
     origins: FxHashMap<u64, Origin>,
+    /// Those of its calls that may not write.
+    read_only_calls: BTreeSet<u64>,
     /// What an earlier try was told, if its calls fitted no serial order.
     former_cycle: Option<String>,
     /// The counters for which it has adds in escrow. They stay there if it then overwrites one, since a
@@ -183,6 +185,7 @@ impl Machine {
             takes_previews: Some(durability == Durability::Recoverable),
             takes_bookmarks: Some(durability == Durability::Recoverable),
             bookmark: None,
+            heeds_read_only: Some(true),
         };
         Self {
             host: 0,
@@ -373,6 +376,7 @@ impl Machine {
             part.former_cycle = self.tangled.get(&(invoke.age, invoke.txn.birth)).cloned();
         }
         self.snapshots.note_call(invoke);
+        part.read_only_calls.extend(invoke.is_read_only().then_some(invoke.call));
         part.origins.insert(invoke.call, Origin::of(self.host, invoke));
         self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
     }
