@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, ErrorKind, Read, Write},
-    os::fd::AsFd,
+    os::fd::{AsFd, AsRawFd},
     sync::Arc,
     time::Duration,
 };
@@ -10,6 +10,10 @@ use std::{
 use amalgam_core::Time;
 use bytes::{Buf, BytesMut};
 use mio::{Interest, event::Event};
+use nix::{
+    errno::Errno,
+    sys::socket::{MsgFlags, recv},
+};
 use socket2::{SockAddr, Socket, Type};
 
 use crate::poller::{Poller, Source};
@@ -139,6 +143,14 @@ impl Stream {
             self.watch_again(poller)?;
         }
         Ok(&scratch[..len])
+    }
+
+    /// The first of what has arrived, which stays in the socket.
+    pub fn peek<'a>(&self, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        match recv(self.socket.as_raw_fd(), scratch, MsgFlags::MSG_PEEK) {
+            Err(Errno::EAGAIN) => Ok(&[]),
+            len => Ok(&scratch[..len?]),
+        }
     }
 
     /// Has it reported once more, if something is left to read.

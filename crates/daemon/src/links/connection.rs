@@ -15,6 +15,7 @@ use socket2::Socket;
 
 use super::{
     UNSENT_BYTES_MAX,
+    acks::Unanswered,
     tls::{Identity, explain},
     versions::Versions,
 };
@@ -72,6 +73,7 @@ pub struct Connection {
     pub source: Option<IpAddr>,
     pub opened_at: Time,
     received: BytesMut,
+    unanswered: Unanswered,
 }
 
 impl Connection {
@@ -90,8 +92,8 @@ impl Connection {
         let address = dialled.is_none().then(|| socket.peer_addr().ok()?.as_socket()).flatten();
         let stream = Stream::new(socket, source, &turn.poller)?;
         let (stage, source) = (Stage::Handshaking(dialled), address.map(|it| it.ip()));
-        let (opened_at, received) = (turn.now, BytesMut::new());
-        Ok(Self { stream, tls, stage, identity: None, source, opened_at, received })
+        let (opened_at, received, unanswered) = (turn.now, BytesMut::new(), Unanswered::default());
+        Ok(Self { stream, tls, stage, identity: None, source, opened_at, received, unanswered })
     }
 
     pub fn is_connected(&self) -> bool {
@@ -120,25 +122,19 @@ impl Connection {
         let _ = self.stream.socket.set_tcp_quickack(false);
     }
 
+    /// Nothing has come for a while.
+    pub fn note_silent(&mut self, scratch: &mut [u8]) -> io::Result<()> {
+        self.unanswered.note_silent(&self.stream, scratch)
+    }
+
     /// Reads and decrypts.
     pub fn read(&mut self, event: &Event, scratch: &mut [u8], poller: &Poller) -> io::Result<()> {
-        let mut sealed = self.stream.read(event, scratch, poller)?;
-        while !sealed.is_empty() {
-            if self.tls.read_tls(&mut sealed)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            let state = self.tls.process_new_packets().map_err(explain)?;
-            let mut unread = state.plaintext_bytes_to_read();
-            while unread > 0 {
-                let mut reader = self.tls.reader();
-                let chunk = reader.fill_buf()?;
-                let len = chunk.len();
-                self.received.extend_from_slice(chunk);
-                reader.consume(len);
-                unread -= len;
-            }
+        let Self { stream, tls, received, unanswered, .. } = self;
+        let mut take = |sealed: &[u8]| decrypt(tls, sealed, received);
+        match self.stage {
+            Stage::Linked(_) => unanswered.read(stream, event, scratch, poller, take),
+            _ => take(stream.read(event, scratch, poller)?).map(drop),
         }
-        Ok(())
     }
 
     pub fn take_greeting(&mut self) -> Option<Greeting> {
@@ -186,11 +182,38 @@ impl Connection {
         }
         let any = !self.stream.unsent.is_empty();
         self.stream.flush(poller)?;
+        if any {
+            self.unanswered.note_answered();
+        }
         if self.stream.unsent.len() > UNSENT_BYTES_MAX {
             return Err(io::Error::other("the other end is too far behind with reading"));
         }
         Ok(any)
     }
+}
+
+/// Gives the number of records. Each small write of the other end is one, and one segment.
+fn decrypt(
+    tls: &mut rustls::Connection,
+    mut sealed: &[u8],
+    plain: &mut BytesMut,
+) -> io::Result<usize> {
+    let mut records = 0;
+    while !sealed.is_empty() {
+        if tls.read_tls(&mut sealed)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        let mut unread = tls.process_new_packets().map_err(explain)?.plaintext_bytes_to_read();
+        while unread > 0 {
+            let mut reader = tls.reader();
+            let record = reader.fill_buf()?;
+            let len = record.len();
+            plain.extend_from_slice(record);
+            reader.consume(len);
+            (unread, records) = (unread - len, records + 1);
+        }
+    }
+    Ok(records)
 }
 
 mod kernel {

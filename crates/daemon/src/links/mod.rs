@@ -246,8 +246,12 @@ impl Links {
                 Err(error) => self.fail(id, &error, turn),
             }
         }
-        for id in self.acks.take_lapsed(turn.now) {
-            self.connections.get(&id).inspect(|connection| connection.delay_acks());
+        for (id, is_silent) in self.acks.take_lapsed(turn.now) {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            connection.delay_acks();
+            if is_silent && let Err(error) = connection.note_silent(&mut turn.scratch) {
+                self.fail(id, &error, turn);
+            }
         }
         writes
     }
