@@ -44,6 +44,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".amalgam.local.Invoke.owner")
         .boxed(".amalgam.local.Invoke.caller")
         .boxed(".amalgam.local.Begin.plan")
+        .boxed(".amalgam.local.Reply.taken")
         .skip_debug([".amalgam.txn.TxnId"])
         .type_attribute(".amalgam.txn.TxnId", ordered)
         .type_attribute(".amalgam.txn.Stamp", ordered)

@@ -46,10 +46,19 @@ pub struct Store {
 #[pymethods]
 impl Store {
     #[new]
-    fn new(name: &str, recoverable: bool, coordinator_log: bool, host: u32) -> Self {
+    fn new(
+        name: &str,
+        recoverable: bool,
+        coordinator_log: bool,
+        host: u32,
+        early_locks: bool,
+    ) -> Self {
         let durability = if recoverable { Durability::Recoverable } else { Durability::Volatile };
-        let options =
-            if coordinator_log { durability.into() } else { durability.with_two_phase_commit() };
+        let options = match (coordinator_log, early_locks) {
+            (false, _) => durability.with_two_phase_commit(),
+            (true, false) => durability.into(),
+            (true, true) => durability.with_early_locks(),
+        };
         let (incoming, unanswered, has_voted_volatile) = Default::default();
         let (machine, outbox) =
             (Machine::new(name, options).with_random_event_ids().on_host(host), Outbox::new());
@@ -88,10 +97,11 @@ impl Store {
         let goes_on = !matches!(result.answer, Some(Answer::Aborted(_)));
         let offer = goes_on.then(|| self.machine.offer(txn)).flatten();
         self.has_voted_volatile |= offer.is_some_and(|it| it.vote == Vote::Volatile);
+        let taken = result.answer.as_ref().and_then(|it| self.machine.pass_on(txn, call, it));
         // Its redo must go first.
         self.collect_requests();
         let live_bytes = Some(self.machine.live_bytes());
-        self.outbox.send(Reply { live_bytes, ..Offer::reply(call, result, offer) });
+        self.outbox.send(Reply { live_bytes, taken, ..Offer::reply(call, result, offer) });
     }
 
     fn withdraw(&mut self, hurdle: &Hurdle) {

@@ -88,6 +88,7 @@ impl Request {
             | Self::MoveTail(_)
             | Self::AskStatus(_)
             | Self::Previewed(_)
+            | Self::LocksKept(_)
             | Self::Reload(_) => {}
         }
         Ok(())

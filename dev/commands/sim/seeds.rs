@@ -9,8 +9,8 @@ use std::{
 };
 
 use amalgam_sim::{
-    AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, NEVER_ROLLED_BACK, PLANS, REVERT, Tracer,
-    UNTUNED, VETOES, cost,
+    AMNESIA, Campaign, Case, Cost, DEFAULTS, EARLY_LOCKS, FAILOVER, NEVER_ROLLED_BACK, PLANS,
+    REVERT, Tracer, UNTUNED, VETOES, cost,
 };
 
 #[derive(clap::Args)]
@@ -45,6 +45,9 @@ pub struct Args {
     /// Owners send most of their transactions as plans. This adds 2^52 to the seed
     #[arg(long)]
     plans: bool,
+    /// Send crowds of plans to hot keys, in stores that pass their locks on early. This adds 2^56 to the seed
+    #[arg(long)]
+    early_locks: bool,
     /// Draw no settings: give every host the default ones, and six replicas. This adds 2^47 to the seed
     #[arg(long, conflicts_with_all = ["revert", "vetoes"])]
     untuned: bool,
@@ -72,6 +75,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.seed |= if args.amnesia { AMNESIA } else { 0 };
     args.seed |= if args.vetoes { VETOES } else { 0 };
     args.seed |= if args.plans { PLANS } else { 0 };
+    args.seed |= if args.early_locks { EARLY_LOCKS } else { 0 };
     args.seed |= if args.failover { FAILOVER } else { 0 };
     args.seed |= if args.untuned { UNTUNED } else { 0 };
     args.seed |= if args.never_rolled_back { NEVER_ROLLED_BACK } else { 0 };

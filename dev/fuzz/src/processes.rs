@@ -5,7 +5,7 @@ use std::time::Duration;
 use amalgam::{
     locks::Mode,
     server::Offer,
-    store::{Durability, Hurdle, Machine, Operation, Step},
+    store::{Durability, Machine, Operation, Step},
 };
 use amalgam_wire::{
     Answer, Secret, Token, TxnId,
@@ -166,10 +166,7 @@ impl Store {
             _ => {}
         }
         while let Some(hurdle) = self.machine.poll_cleared() {
-            let (Hurdle::Lock(txn, _)
-            | Hurdle::Log(txn)
-            | Hurdle::Call(txn, _)
-            | Hurdle::Snapshot(txn)) = hurdle;
+            let txn = hurdle.txn();
             let cleared: Vec<_> = self.waiting.extract_if(.., |invoke| invoke.txn == txn).collect();
             requests.extend(cleared.into_iter().flat_map(|invoke| self.serve(now, invoke)));
         }

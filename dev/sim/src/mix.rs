@@ -86,6 +86,8 @@ pub struct Workload {
     pub has_last_calls: bool,
     /// Owners send most of their scripts as plans.
     pub has_plans: bool,
+    /// Stores opt in, owners come in crowds, and most of their scripts want the first key of a store on their own host.
+    pub has_early_locks: bool,
     /// How often a store asks for a bookmark, unless that is as rarely as by default.
     pub bookmark_bytes: Option<usize>,
 }
@@ -186,6 +188,17 @@ impl Mix {
         (workload.parallel, workload.nested) = (700, 600);
         workload.quirks = dice.between(100, 500);
         workload.writes = dice.pick(&[0, 200]);
+    }
+
+    /// A plan passes a lock on only if it has all its other locks and votes, so those must often be easy to get.
+    pub fn suit_early_locks(&mut self, dice: &mut Dice) {
+        let workload = &mut self.workload;
+        (workload.has_plans, workload.has_early_locks) = (true, true);
+        workload.owners = workload.owners.div_ceil(3);
+        (workload.plain, workload.reticent) = (workload.plain / 5, workload.reticent / 4);
+        let more_keys = dice.pick(&[1, 2, 4]);
+        workload.keys *= more_keys;
+        workload.value_bytes_max = 4.max(workload.value_bytes_max / u32::from(more_keys));
     }
 
     pub fn add_roaming_store(&mut self, dice: &mut Dice) {
@@ -321,6 +334,7 @@ impl Workload {
             interludes: dice.sometimes(400),
             has_last_calls: false,
             has_plans: false,
+            has_early_locks: false,
             bookmark_bytes: None,
         }
     }

@@ -16,8 +16,10 @@ const USAGE: &str =
 ///
 /// `load SKU CRATES` and `unload SKU CRATES` take and add without telling the stock. So they need not
 /// wait for each other, however many ships want the same goods.
+///
+/// It has early locks, so thousands of plans a second may `take` the same goods too.
 pub async fn serve(socket: &Path) -> Result<Infallible> {
-    store::serve(socket, "inventory", Durability::Recoverable, handle).await
+    store::serve(socket, "inventory", Durability::Recoverable.with_early_locks(), handle).await
 }
 
 async fn handle(mut txn: Access, request: Bytes) -> Result<Bytes> {

@@ -66,7 +66,9 @@ class Store(_Machine):
     """Its operations raise `Wait`, `Rejected` or an `Aborted`. Its own questions have the tag 1."""
 
     has_voted_volatile: bool
-    def __init__(self, name: str, recoverable: bool, coordinator_log: bool, host: int) -> None: ...
+    def __init__(
+        self, name: str, recoverable: bool, coordinator_log: bool, host: int, early_locks: bool
+    ) -> None: ...
     def follow(self, earlier: Store) -> None:
         """Takes what the same store has kept from a connection that has ended."""
 

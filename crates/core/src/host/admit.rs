@@ -36,7 +36,7 @@ impl Host {
         };
         let Some(admitted) = admission.poll(cx.now, is_away) else { return false };
         let request = &admitted.request;
-        let (session, begin) = plans.take_begin(request.session, &request.begin);
+        let (session, begin) = plans.take_begin(cx, request.session, &request.begin);
         if let Some(txn) = txns.begin(&mut cx.for_txns(), session, &begin, request.since) {
             admission.handle_begun(cx.now, txn, &admitted);
             cx.marks.set(txn, admitted.marks);

@@ -13,7 +13,16 @@ impl Host {
 
     /// Lets the planners take one step, or hear one answer. False if they have neither.
     pub(super) fn advance_plans(&mut self) -> bool {
+        if let Some((session, request)) = self.txns.poll_released() {
+            if self.cx.servers.of(session).is_some() {
+                self.serve(session, request);
+            }
+            return true;
+        }
         let Self { cx, txns, plans, routes, .. } = self;
+        if txns.wake_taker(&mut cx.for_txns()) {
+            return true;
+        }
         let Some((planner, step)) = plans.poll_step() else {
             let notice = cx.out.poll_for_planner();
             return notice.map(|it| plans.handle_notice(&mut cx.out, it)).is_some();
@@ -24,6 +33,16 @@ impl Host {
                 if let Some(call) = routes.resolve(cx, txns, planner, call) {
                     self.make_call(planner, call, None);
                 }
+            }
+            Step::LastCalls(store, calls) => {
+                let (txn, count) = (calls[0].txn, calls.len());
+                let calls =
+                    calls.into_iter().filter_map(|it| routes.resolve(cx, txns, planner, it));
+                let calls = Vec::from_iter(calls);
+                if calls.len() == count && calls.iter().all(|it| it.host == Some(cx.config.host)) {
+                    txns.allow_early_locks(&mut cx.for_txns(), txn, store, count as u32);
+                }
+                calls.into_iter().for_each(|call| self.make_call(planner, call, None));
             }
             Step::Fail(txn, abort) => txns.fail(&mut cx.for_txns(), txn, abort),
             Step::End(request) => {

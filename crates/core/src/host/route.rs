@@ -97,7 +97,7 @@ impl Host {
         }
     }
 
-    fn serve(&mut self, session: SessionId, request: Request) {
+    pub(super) fn serve(&mut self, session: SessionId, request: Request) {
         if let Err(Violation(why)) = self.handle_request(session, request) {
             self.close(session, why);
         }
@@ -203,6 +203,7 @@ impl Host {
             | Request::Recall(_)
             | Request::Redeem(_)
             | Request::Ballot(_)
+            | Request::LocksKept(_)
             | Request::Quit(_) => txns.handle_request(&mut cx.for_txns(), session, request)?,
 
             Request::Attach(attach) if self.backups.is_restoring(cx, &attach.name) => {

@@ -20,6 +20,7 @@
 //! proved have these very calls, and whichever of them commits has committed this plan.
 
 mod key;
+mod last;
 mod run;
 
 use std::{borrow::Cow, collections::VecDeque};
@@ -31,7 +32,7 @@ use amalgam_wire::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::run::{Run, Tag};
-use crate::{Outbox, SessionId, txn::Manager};
+use crate::{Outbox, SessionId, context::Context, servers::ServerId, txn::Manager};
 
 /// What a planner asks of its host.
 pub(crate) enum Step {
@@ -41,6 +42,8 @@ pub(crate) enum Step {
         txn: TxnId,
     },
     Call(Call),
+    /// The calls that it has kept for the end, which all go to this store.
+    LastCalls(ServerId, Vec<Call>),
     Fail(TxnId, Abort),
     /// A Commit or a Cancel.
     End(Box<Request>),
@@ -65,6 +68,7 @@ impl Plans {
     /// Who is to begin what, for a request whose turn has come. For a plan, that is the planner.
     pub fn take_begin<'a>(
         &mut self,
+        cx: &Context,
         owner: SessionId,
         begin: &'a Begin,
     ) -> (SessionId, Cow<'a, Begin>) {
@@ -74,7 +78,7 @@ impl Plans {
         let mut begin = begin.clone();
         let plan = *begin.plan.take().expect("it was just seen");
         self.last_number += 1;
-        let run = Run::new(self.last_number, (owner, begin.tag), plan, begin.has_raced());
+        let run = Run::new(cx, self.last_number, (owner, begin.tag), plan, begin.has_raced());
         begin.tag = run.tag(Tag::Begin);
         self.runs.insert(self.last_number, run);
         self.owners.insert(owner);

@@ -15,8 +15,9 @@ use bytes::Bytes;
 use super::{
     Step, Steps,
     key::{Key, KeyError},
+    last::Last,
 };
-use crate::{Outbox, Recipient, SessionId};
+use crate::{Outbox, Recipient, SessionId, context::Context};
 
 /// Which of its requests an answer is for.
 #[derive(Clone, Copy)]
@@ -69,6 +70,7 @@ pub(super) struct Run {
     /// Each gives up its payload as it is made.
     calls: Vec<PlannedCall>,
     is_one_by_one: bool,
+    last: Option<Last>,
     key: Option<Key>,
     /// Its calls that have yet to be answered, those to the store of its key included.
     outstanding: usize,
@@ -92,6 +94,8 @@ enum Stage {
     Find,
     /// The calls from this place on.
     Call(usize),
+    /// The calls to a hot store, once its owner has asked to commit.
+    Last,
     Keep,
     /// It has every reply, and commits when its owner has asked.
     Commit,
@@ -103,7 +107,13 @@ enum Stage {
 }
 
 impl Run {
-    pub fn new(number: u64, (owner, tag): (SessionId, u64), plan: Plan, has_raced: bool) -> Self {
+    pub fn new(
+        cx: &Context,
+        number: u64,
+        (owner, tag): (SessionId, u64),
+        plan: Plan,
+        has_raced: bool,
+    ) -> Self {
         let Plan { calls, key } = plan;
         Self {
             number,
@@ -113,6 +123,7 @@ impl Run {
             stage: Stage::Find,
             begun: Begun::default(),
             is_one_by_one: has_raced,
+            last: Last::choose(cx, &calls).filter(|_| !has_raced),
             key: key.map(|key| Key::new(key, &calls)),
             outstanding: 0,
             replies: vec![Bytes::new(); calls.len()],
@@ -256,20 +267,31 @@ impl Run {
         self.stage = match self.stage {
             Stage::Find => {
                 if let Some(call) = self.key.as_ref().map(Key::find) {
-                    self.call(Tag::Find, call, Vec::new(), steps);
+                    self.call_key_store(Tag::Find, call, steps);
                 }
                 Stage::Call(0)
             }
             Stage::Call(from) if from < self.calls.len() => {
                 let until = if self.is_one_by_one { from + 1 } else { self.calls.len() };
                 for place in from..until {
-                    let (call, place) = (take(&mut self.calls[place]), place as u8);
-                    let label = Label::of_plan(place, self.is_one_by_one);
-                    self.call(Tag::Call(place), call, vec![label.encode()], steps);
+                    if self.last.as_ref().is_none_or(|it| it.places.binary_search(&place).is_err())
+                    {
+                        let call = self.take_call(place);
+                        self.push(Step::Call(call), steps);
+                    }
                 }
                 Stage::Call(until)
             }
+            Stage::Call(_) if self.last.is_some() => Stage::Last,
             Stage::Call(_) => Stage::Keep,
+            // All who come after it at the hot lock would wait for its owner.
+            Stage::Last if !matches!(self.exchange, Exchange::AwaitsOutcome(_)) => return false,
+            Stage::Last => {
+                let Last { store, places } = self.last.take().expect("it has kept some calls");
+                let calls = places.into_iter().map(|place| self.take_call(place)).collect();
+                self.push(Step::LastCalls(store, calls), steps);
+                Stage::Keep
+            }
             Stage::Keep => match self.key.as_ref().map(|key| key.keep(&self.replies)) {
                 Some(Err(why)) => {
                     self.is_key_rejected = true;
@@ -277,7 +299,7 @@ impl Run {
                     return false;
                 }
                 Some(Ok(call)) => {
-                    self.call(Tag::Keep, call, Vec::new(), steps);
+                    self.call_key_store(Tag::Keep, call, steps);
                     Stage::Commit
                 }
                 None => Stage::Commit,
@@ -287,11 +309,25 @@ impl Run {
         true
     }
 
-    fn call(&mut self, tag: Tag, call: PlannedCall, tasks: Vec<u64>, steps: &mut Steps) {
-        let (PlannedCall { host, service, payload }, txn) = (call, self.txn());
-        let call = Call { tag: self.tag(tag), txn, host, service, payload, within: None, tasks };
-        self.outstanding += 1;
+    fn take_call(&mut self, place: usize) -> Call {
+        let (call, place) = (take(&mut self.calls[place]), place as u8);
+        self.expect(
+            Tag::Call(place),
+            call,
+            vec![Label::of_plan(place, self.is_one_by_one).encode()],
+        )
+    }
+
+    fn call_key_store(&mut self, tag: Tag, call: PlannedCall, steps: &mut Steps) {
+        let call = self.expect(tag, call, Vec::new());
         self.push(Step::Call(call), steps);
+    }
+
+    /// Counts a call as outstanding, and gives the request for it.
+    fn expect(&mut self, tag: Tag, call: PlannedCall, tasks: Vec<u64>) -> Call {
+        let (PlannedCall { host, service, payload }, txn) = (call, self.txn());
+        self.outstanding += 1;
+        Call { tag: self.tag(tag), txn, host, service, payload, within: None, tasks }
     }
 
     /// They leave before the decision does, so that the owner has them even if this daemon dies before the outcome.

@@ -2,6 +2,7 @@
 
 mod bookmarks;
 mod bulk;
+mod heat;
 mod previews;
 mod quota;
 mod streams;
@@ -11,12 +12,12 @@ use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
     HostId, Lsn, Style, TxnId, Vote,
-    local::{Attach, End, Invoke, Notice},
+    local::{Attach, End, Invoke, Notice, Reply},
 };
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::{bulk::Bulk, streams::Streams, succession::Succession};
+pub(crate) use self::{bulk::Bulk, heat::Heat, streams::Streams, succession::Succession};
 use crate::{Outbox, SessionId, Time, room};
 
 const NAMES_MAX: usize = 4096;
@@ -46,6 +47,9 @@ pub(crate) struct Server {
     pub gives_snapshots: bool,
     pub coordinator_log: bool,
     pub marks_cuts: bool,
+    /// It has opted in to [early locks](crate::txn).
+    pub passes_locks: bool,
+    pub heat: Heat,
     pub takes_previews: bool,
     takes_bookmarks: bool,
     /// The token that its present process has attached with.
@@ -276,6 +280,8 @@ impl Servers {
         server.gives_snapshots = attach.gives_snapshots();
         server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
         (server.marks_cuts, server.takes_previews) = (attach.marks_cuts(), attach.takes_previews());
+        server.passes_locks =
+            attach.passes_locks() && server.coordinator_log && server.can_interrupt;
         server.takes_bookmarks = attach.takes_bookmarks();
         server.bookmark = attach.bookmark.as_deref().map(Bytes::copy_from_slice);
         server.prepares_when_asked = attach.prepares_when_asked();
@@ -375,6 +381,10 @@ impl Servers {
             server.bytes_by_user.extend(left.filter(|&it| it > 0).map(|it| (user, it)));
         }
         server.steps += 1;
+    }
+
+    pub fn note_heat(&mut self, id: ServerId, reply: &Reply) {
+        self.servers[id.0].heat.note(reply);
     }
 
     pub fn note_scan(&mut self, session: SessionId) {

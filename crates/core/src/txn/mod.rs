@@ -31,6 +31,7 @@ mod chain;
 mod clocks;
 mod coordinator;
 mod credentials;
+mod early;
 mod left;
 mod messages;
 mod observed;
@@ -275,6 +276,7 @@ impl Manager {
             (self.bearers.is_empty(), "a token's bearer"),
             (untold.is_empty(), "an abort that a server has yet to hear of"),
             (inquiries.is_empty(), "a question"),
+            (self.shared.early.is_empty(), "an early lock"),
             (proofs.is_empty() && self.forgetter.is_idle(), "a proof, a force or a confirmation"),
         ];
         (others.into_iter().filter(|(is_gone, _)| !is_gone).map(|(_, what)| what.into()))
@@ -297,6 +299,9 @@ impl Manager {
         }
         branch.check();
         branch.note_time(cx.now);
+        if !self.shared.early.is_empty() {
+            self.shared.early.note_progress(txn, branch.progress());
+        }
         if self.shared.proofs.take_asked() {
             self.batching.note_record(txn);
         }
@@ -339,6 +344,7 @@ impl Manager {
 
     fn retire(&mut self, txn: TxnId) {
         let Some(branch) = self.table.remove(txn) else { return };
+        self.shared.early.forget(txn);
         let abort = branch.end().flatten().cloned();
         if let Some(slow) = branch.describe_if_slow() {
             self.shared.events.push_back(Event::Slow(slow.into(), branch.last_owner()));

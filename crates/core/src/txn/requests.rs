@@ -77,6 +77,7 @@ impl Manager {
         session: SessionId,
         request: Request,
     ) -> Result<(), Violation> {
+        let Some(request) = self.hold_for_early_locks(cx, session, request) else { return Ok(()) };
         match (request, cx.servers.of(session)) {
             (Request::Commit(Commit { tag, txn }), _) => {
                 let is_at_rest = self.check_at_rest(cx, session, tag, txn);
@@ -118,6 +119,7 @@ impl Manager {
             (Request::Reply(reply), Some(server)) => {
                 cx.servers.note_reply(server, reply.call);
                 cx.servers.note_vote(server, reply.offer());
+                cx.servers.note_heat(server, &reply);
                 if let Some(&txn) = self.shared.calls.get(&reply.call) {
                     self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
                 }
@@ -128,6 +130,7 @@ impl Manager {
                     it.handle_ballot(cx, shared, (session, server), ballot)
                 });
             }
+            (Request::LocksKept(kept), Some(server)) => self.handle_locks_kept(cx, server, kept),
             (Request::Quit(quit), Some(server)) => {
                 self.step(cx, quit.txn, |it, cx, shared| {
                     it.handle_quit(cx, shared, server, quit.abort)
@@ -209,6 +212,9 @@ impl Manager {
     }
 
     pub fn call(&mut self, cx: &mut TxnContext, session: SessionId, call: Call) {
+        let Some(Request::Call(call)) = self.hold_for_early_locks(cx, session, call.into()) else {
+            return;
+        };
         let Call { tag, txn, host, service, payload, within, tasks } = call;
         let Some(host) = host else {
             let why = format!("no service is named {service:?}; see `amalgam service list`");

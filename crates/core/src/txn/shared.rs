@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use super::{
     causes::not_open,
     clocks::Clocks,
+    early::EarlyLocks,
     left::Left,
     participant::{held::HeldCalls, untold::Untold},
     proofs::Proofs,
@@ -38,6 +39,7 @@ pub(crate) struct Shared {
     pub proofs: Proofs,
     pub untold: Untold,
     pub left: Left,
+    pub early: EarlyLocks,
     pub clocks: Clocks,
     pub inquiries: Inquiries,
     /// Transactions born here that have aborted, until their owners have heard why.

@@ -13,6 +13,7 @@ mod contention;
 mod cut_links;
 mod decisions;
 mod detours;
+mod early_locks;
 mod failover;
 mod forked_guardians;
 mod gaps;

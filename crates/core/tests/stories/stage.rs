@@ -33,6 +33,8 @@ pub const PATIENT: &str = "patient";
 
 /// The name of a server that does not say when it prepares, as no earlier client does.
 pub const DATABASE: &str = "database";
+/// A store that passes its locks on early.
+pub const HOT: &str = "store-hot";
 
 /// Servers whose names begin so use the coordinator log.
 const STORE: &str = "store";
@@ -546,6 +548,7 @@ impl Stage {
             prepares_when_asked: (name != DATABASE).then_some(true),
             can_interrupt: Some(name.starts_with(STORE)),
             takes_previews: Some(self.takes_previews),
+            passes_locks: (name == HOT).then_some(true),
             ..local::Attach::default()
         };
         self.ask(server, attach);
@@ -631,7 +634,7 @@ impl Stage {
         self.offers.insert(server.session, (txn, vote));
     }
 
-    fn write(&mut self, server: Process, txn: TxnId) {
+    pub fn write(&mut self, server: Process, txn: TxnId) {
         let data = vec![0; self.redo_bytes].into();
         let next = self.next_lsns.entry(server.session).or_default();
         let lsn = std::mem::replace(next, *next + 1);

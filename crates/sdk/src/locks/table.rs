@@ -263,6 +263,19 @@ impl LockTable {
         true
     }
 
+    /// Gives up the locks that `goes` holds of, and returns their keys. Its caller must keep others from using them too soon.
+    pub(crate) fn give_up(
+        &mut self,
+        txn: TxnId,
+        goes: impl Fn(&Bytes, Mode) -> bool,
+    ) -> Vec<Bytes> {
+        let Some(party) = self.parties.get_mut(&txn) else { return Vec::new() };
+        let mode = |key: &Bytes| self.locks[key].held_by(txn).expect("it holds the lock");
+        let keys = Vec::from_iter(party.held.extract_if(.., |key| goes(key, mode(key))));
+        keys.iter().for_each(|key| self.let_go(txn, key.clone()));
+        keys
+    }
+
     /// Gives everything that the transaction holds to one that has nothing here yet. Nobody can come
     /// between them. Its waits stay, until [`Self::release`].
     pub fn bequeath(&mut self, txn: TxnId, heir: TxnId) {

@@ -199,7 +199,7 @@ impl Door<Caller> {
                         visitors.witness(invoke.tag),
                         reply,
                         || (),
-                        Afterword::default,
+                        |_| Afterword::default(),
                     );
                 }
                 handlers.poll(context);

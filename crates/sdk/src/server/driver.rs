@@ -3,7 +3,7 @@
 use std::{convert::Infallible, path::Path, sync::Arc, task::Poll};
 
 use amalgam_wire::{
-    Style, TxnId,
+    Answer, Style, TxnId,
     local::{Attach, Attached, Bequeath, CutMarked, MarkCut, Notice, Ready, Welcome},
 };
 use bytes::Bytes;
@@ -115,10 +115,13 @@ async fn run<S: Server>(
                         }
                     };
                     let reply = || escalate(&**server, is_stateless, invoke.txn, reply());
-                    let offer = move || Afterword {
-                        offer: server.offer(invoke.txn),
-                        live_bytes: None,
-                        wants_last_call: server.wants_last_call(invoke.txn),
+                    let offer = move |answer: &Answer| match answer {
+                        Answer::Aborted(_) => Afterword::default(),
+                        _ => Afterword {
+                            offer: server.offer(invoke.txn),
+                            wants_last_call: server.wants_last_call(invoke.txn),
+                            ..Afterword::default()
+                        },
                     };
                     let (watch, withdraw) = (log.watch(invoke.call, &txn), waits.admit(&txn));
                     let tidy = move || {

@@ -12,7 +12,7 @@ use std::{
 
 use amalgam_wire::{
     Abort, Answer, CallResult, Reason, TxnId, Vote,
-    local::{Ballot, Reply},
+    local::{Ballot, Reply, Taken},
 };
 use bytes::Bytes;
 use futures::{
@@ -36,11 +36,12 @@ const TURN: Duration = Duration::from_millis(10);
 type Key = (TxnId, u64);
 type Task<'a> = BoxFuture<'a, Option<Key>>;
 
-/// What a server adds to a reply that does not abort.
+/// What a server adds to a reply.
 #[derive(Default)]
 pub(crate) struct Afterword {
     pub offer: Option<Offer>,
     pub live_bytes: Option<u64>,
+    pub taken: Option<Box<Taken>>,
     pub wants_last_call: bool,
 }
 
@@ -72,7 +73,7 @@ impl<'a> Handlers<'a> {
         witness: Option<Witness>,
         handler: impl FnOnce() -> F,
         tidy: impl FnOnce() + Send + 'a,
-        afterword: impl FnOnce() -> Afterword + Send + 'a,
+        afterword: impl FnOnce(&Answer) -> Afterword + Send + 'a,
     ) {
         let notes_changes = self.notes_changes;
         let confirms = witness.as_ref().map_or(Confirms::Never, |it| it.confirms);
@@ -85,12 +86,7 @@ impl<'a> Handlers<'a> {
                 }
                 None => Answer::Aborted(Abort::new(Reason::Failure, "it ended during the call")),
             };
-            let Afterword { offer, live_bytes, wants_last_call } =
-                if matches!(answer, Answer::Aborted(_)) {
-                    Afterword::default()
-                } else {
-                    afterword()
-                };
+            let Afterword { offer, live_bytes, taken, wants_last_call } = afterword(&answer);
             let is_known = notes_changes || offer.is_some_and(|it| it.vote == Vote::ReadOnly);
             let is_rejected = matches!(answer, Answer::Rejected(_));
             let changed_nothing =
@@ -106,6 +102,7 @@ impl<'a> Handlers<'a> {
             let wants_last_call = wants_last_call.then_some(true);
             caller.link.send(Reply {
                 live_bytes,
+                taken,
                 wants_last_call,
                 ..Offer::reply(call, result, offer)
             });

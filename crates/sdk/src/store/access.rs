@@ -7,6 +7,7 @@ use std::{
     time::SystemTime,
 };
 
+use amalgam_wire::Answer;
 use bytes::Bytes;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -224,11 +225,14 @@ impl Access {
         shared.machine.end_call(self.id(), call);
     }
 
-    pub(super) fn afterword(&self) -> Afterword {
-        let mut shared = lock(&self.handler.shared);
-        let offer = shared.machine.offer(self.id());
+    pub(super) fn afterword(&self, answer: &Answer) -> Afterword {
+        let (txn, mut shared) = (self.id(), lock(&self.handler.shared));
+        let goes_on = !matches!(answer, Answer::Aborted(_));
+        let offer = goes_on.then(|| shared.machine.offer(txn)).flatten();
+        let taken = shared.machine.pass_on(txn, self.handler.call, answer);
         shared.flush(&self.link);
-        Afterword { offer, live_bytes: Some(shared.machine.live_bytes()), wants_last_call: false }
+        let live_bytes = goes_on.then(|| shared.machine.live_bytes());
+        Afterword { offer, live_bytes, taken, wants_last_call: false }
     }
 }
 

@@ -78,7 +78,17 @@ impl Durability {
     /// long the wait lasts depends on the outage, and was not measured. Turn it on for a store that
     /// must open even while other groups are down. See `journal/one-force.md`.
     pub fn with_two_phase_commit(self) -> Options {
-        Options { durability: self, coordinator_log: false }
+        Options { coordinator_log: false, ..self.into() }
+    }
+
+    /// The same, with *early locks*: a hot key's lock goes from one [plan](crate::Plan) to the next as the handler
+    /// returns, and not only after the commit. One key then carries thousands of plans a second, not hundreds.
+    ///
+    /// It is off because a handler may then read a write that later aborts. Its own plan aborts too and is retried,
+    /// so no owner and no other server sees that. Turn it on for a store with a hot key whose handlers do
+    /// nothing outside their transaction, or [confirm](crate::Caller::confirm) first. See `journal/early-locks.md`.
+    pub fn with_early_locks(self) -> Options {
+        Options { early_locks: true, ..self.into() }
     }
 }
 
@@ -87,11 +97,12 @@ impl Durability {
 pub struct Options {
     durability: Durability,
     coordinator_log: bool,
+    early_locks: bool,
 }
 
 impl From<Durability> for Options {
     fn from(durability: Durability) -> Self {
-        Self { durability, coordinator_log: true }
+        Self { durability, coordinator_log: true, early_locks: false }
     }
 }
 
@@ -220,7 +231,8 @@ impl<'a> Driver<'a> {
             Some((tag, visitors)) => visitors.admit(tag, access.clone()).right_future(),
         };
         let (closer, voter) = (access.clone(), access.clone());
-        let (close, afterword) = (move || closer.close(), move || voter.afterword());
+        let (close, afterword) =
+            (move || closer.close(), move |answer: &_| voter.afterword(answer));
         let witness = self.visitors.as_ref().and_then(|it| it.witness(invoke.tag));
         self.handlers.answer(invoke.call, caller, witness, reply, close, afterword);
     }

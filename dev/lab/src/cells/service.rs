@@ -4,7 +4,7 @@ use std::{convert::Infallible, path::Path, time::SystemTime};
 
 use amalgam::{
     Error, Reason, Result,
-    store::{self, Access as Store, Durability},
+    store::{self, Access as Store, Options},
 };
 use amalgam_wire::Abort;
 use bytes::Bytes;
@@ -21,8 +21,8 @@ use crate::{
 const PIECE_BYTES: usize = store::ENTRY_BYTES_MAX / 2;
 
 /// Runs the cell service with this index.
-pub async fn serve(socket: &Path, index: u16, durability: Durability) -> Result<Infallible> {
-    store::serve(socket, &super::service_name(index), durability, answer).await
+pub async fn serve(socket: &Path, index: u16, options: Options) -> Result<Infallible> {
+    store::serve(socket, &super::service_name(index), options, answer).await
 }
 
 async fn answer(mut store: Store, request: Bytes) -> Result<Bytes> {

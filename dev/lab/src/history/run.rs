@@ -73,6 +73,9 @@ pub struct Service {
     /// Our addition to the format: host 0 runs it with the next so many hosts as standbys, and so on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standbys: Option<u16>,
+    /// Our addition too: its store opts in to early locks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub early_locks: bool,
     /// Fields that we do not know, which a history must repeat.
     #[serde(flatten)]
     pub unknown: Map<String, Value>,
@@ -81,7 +84,7 @@ pub struct Service {
 impl Service {
     /// A service with nothing optional about it.
     pub fn new(name: impl Into<String>, state: State) -> Self {
-        Self { name: name.into(), state, standbys: None, unknown: Map::new() }
+        Self { name: name.into(), state, standbys: None, early_locks: false, unknown: Map::new() }
     }
 }
 

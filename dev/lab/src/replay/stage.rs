@@ -214,8 +214,9 @@ fn spec(
     for (index, service) in (0..).zip(&header.services) {
         let volatile = (service.state == State::Volatile).then_some("--volatile");
         let number = index.to_string();
-        spec = spec
-            .service(&cells::service_name(index), ["cells", &number].into_iter().chain(volatile));
+        let flags = volatile.into_iter().chain(service.early_locks.then_some("--early-locks"));
+        spec =
+            spec.service(&cells::service_name(index), ["cells", &number].into_iter().chain(flags));
     }
     Ok(spec)
 }

@@ -66,6 +66,10 @@ pub struct Workload {
     /// Send each transaction as one plan, so that all its calls run at once
     #[arg(long, conflicts_with_all = ["ordered", "serial"])]
     pub plans: bool,
+    /// The services opt in to early locks, so that a hot key's lock passes from plan to plan before
+    /// the commit
+    #[arg(long)]
+    pub early_locks: bool,
     /// Nest all calls, in chains of so many; with 8 a transaction is one chain
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     pub depth: Option<u8>,
@@ -118,6 +122,7 @@ impl Workload {
             ordered: false,
             serial: false,
             plans: false,
+            early_locks: false,
             depth: None,
             hot_keys_move: None,
             bursts: None,
@@ -135,9 +140,11 @@ impl Workload {
         let state = |index| if index % 3 == 2 { State::Volatile } else { State::Recoverable };
         let form = if self.plans { " as plans" } else { "" };
         let mix = if self.one_hot_key { "one hot key" } else { "standard mix" };
-        let name = format!("{mix}{form}, {} a second, seed {}", self.rate, self.seed);
+        let locks = if self.early_locks { " with early locks" } else { "" };
+        let name = format!("{mix}{form}{locks}, {} a second, seed {}", self.rate, self.seed);
         let service = |index| Service {
             standbys: (index == 0 && self.standbys > 0).then_some(self.standbys),
+            early_locks: self.early_locks,
             ..Service::new(format!("s{index}"), state(index))
         };
         Header::new(name, self.hosts, (0..self.services).map(service).collect())

@@ -139,13 +139,17 @@ impl Owner {
             (Some(errand), retry) => (errand.script.clone(), retry.map(|(_, age)| age)),
             _ if !cx.working || self.insistent || self.baton.is_some() => return,
             (None, Some((script, age))) => (script, Some(age)),
+            (None, None) if cx.workload.has_early_locks && cx.dice.chance(850) => {
+                (cx.jobs.draw_hot_script(cx.host, cx.workload, cx.dice), None)
+            }
             (None, None) => (cx.jobs.draw_script(cx.workload, cx.dice), None),
         };
         let tag = self.next_tag();
         let can_yield = can_yield(self.insistent, tag).then_some(true);
         let timeout_ms = script.timeout.as_millis() as u32;
         let begin = Begin { tag, timeout_ms, age, can_yield, ..Default::default() };
-        if cx.workload.has_plans && !self.insistent && cx.dice.chance(700) {
+        let plans = if cx.workload.has_early_locks { 900 } else { 700 };
+        if cx.workload.has_plans && !self.insistent && cx.dice.chance(plans) {
             if let Ending::Cancel(delay) | Ending::Die(delay) = script.ending {
                 cx.after(delay, tag);
             }
@@ -367,7 +371,7 @@ impl Owner {
         // Owners wake on a common beat, so that even a few of them meet.
         let beat_us = cx.workload.rest.as_micros().max(1) as u64;
         let wake = Time((cx.now + rest).0.next_multiple_of(beat_us));
-        let slack = cx.dice.span(ms(1) / 100, ms(20));
+        let slack = cx.dice.span(ms(1) / 100, ms(if cx.workload.has_early_locks { 4 } else { 20 }));
         cx.after(wake.since(cx.now) + slack, RESTED);
     }
 }

@@ -101,6 +101,7 @@ impl PlanTry {
             cx.count("sim_plans_vetoed_by_a_call");
             let is_fair = blamed.is_none_or(|job| may_abort(job, cx.jobs));
             require!(cx.truth, is_fair, Reasons, "{txn} blames the wrong call: {abort}");
+            blamed.into_iter().for_each(|job| cx.truth.hear_veto(txn, job));
         }
         // No server has turned this call down, but the host that lacks it.
         let lacks = |job| abort.detail.contains(&format!("{:?}", cx.jobs[job].service.name()));

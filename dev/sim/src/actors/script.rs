@@ -177,6 +177,34 @@ impl Jobs {
         Script { stages, interludes, timeout, ending }
     }
 
+    /// One that calls a hot store of the owner's own host once or twice, and seldom much else.
+    pub fn draw_hot_script(
+        &mut self,
+        host: HostId,
+        workload: &Workload,
+        dice: &mut Dice,
+    ) -> Script {
+        let mut script = self.draw_script(workload, dice);
+        script.stages.truncate(dice.pick(&[0, 1, 1]));
+        script.interludes.clear();
+        let (host, service) = match workload.services.contains(&Service::Names) {
+            _ if host < workload.roaming_hosts && dice.chance(800) => {
+                (workload.roaming_from.unwrap_or(host), Service::Roaming)
+            }
+            true if host % 3 == 2 => (host, Service::Names),
+            _ => (host, Service::Stock),
+        };
+        for _ in 0..dice.pick(&[1, 1, 1, 2]) {
+            let depth = dice.pick(&[DEPTH_MAX - 1, DEPTH_MAX, DEPTH_MAX, DEPTH_MAX]);
+            let job = self.draw_job(workload, dice, depth);
+            let key = dice.pick(&[0, 0, 0, 1]) % workload.keys;
+            let quirk = if dice.chance(50) { Some(Quirk::Abort) } else { self[job].quirk };
+            let job = Job { host, service, key, quirk, by_token: false, ..self[job].clone() };
+            script.stages.push(vec![self.add(job)]);
+        }
+        script
+    }
+
     fn draw_stage(&mut self, workload: &Workload, dice: &mut Dice, depth: u32) -> Vec<JobId> {
         let calls = if dice.chance(workload.parallel / depth) { dice.between(2, 3) } else { 1 };
         (0..calls).map(|_| self.draw_job(workload, dice, depth)).collect()

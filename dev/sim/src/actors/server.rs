@@ -54,7 +54,10 @@ struct Part {
 struct Task {
     txn: TxnId,
     knowledge: Knowledge,
+    id: JobId,
     job: Rc<Job>,
+    /// It is one of a plan's last calls, and may take a lock early.
+    is_last: bool,
     /// It has yet to turn to its store.
     hesitates: bool,
     hurdle: Option<Hurdle>,
@@ -82,7 +85,7 @@ impl Server {
             return self.take_last_call(&invoke, cx);
         }
         self.porter.admit(&mut invoke, cx);
-        let Invoke { call, txn, payload, .. } = invoke;
+        let Invoke { call, txn, payload, passes_after, .. } = invoke;
         let (id, job) = cx.jobs.named_by(&payload);
         if self.service.style() != Style::Stateless {
             self.part(txn, cx.now).quirks.extend(job.quirk);
@@ -90,7 +93,9 @@ impl Server {
         let (hesitation, accesses) = (job.hesitation, Vec::new());
         let hesitates = !hesitation.is_zero();
         let knowledge = cx.truth.start_handler(txn, id, cx.host);
-        self.tasks.insert(call, Task { txn, knowledge, job, hesitates, hurdle: None, accesses });
+        let is_last = passes_after.is_some();
+        let task = Task { txn, knowledge, id, job, is_last, hesitates, hurdle: None, accesses };
+        self.tasks.insert(call, task);
         if hesitates { cx.after(hesitation, call) } else { self.access(call, cx) }
     }
 
@@ -115,7 +120,8 @@ impl Server {
     fn access(&mut self, call: u64, cx: &mut Context) {
         let Some(task) = self.tasks.get_mut(&call) else { return };
         (task.hurdle, task.hesitates) = (None, false);
-        match self.store.as_mut().map(|store| store.access(task.txn, &task.job, cx)).transpose() {
+        let access = |store: &mut Store| store.access(task.txn, &task.job, task.is_last, cx);
+        match self.store.as_mut().map(access).transpose() {
             Ok(access) => {
                 access.into_iter().for_each(|it| cx.truth.show_cell(&mut task.knowledge, it));
                 task.accesses.extend(access);
@@ -188,12 +194,14 @@ impl Server {
             (Some(abort), _) => abort.into(),
             (None, Some(Quirk::Abort)) => {
                 cx.truth.object(task.txn, Reason::Vetoed);
+                cx.truth.note_veto(task.txn, task.id, &task.accesses);
                 Abort::new(Reason::Vetoed, Quirk::ABORT).into()
             }
             (None, _) => Answer::Reply(encode(&task.accesses)).into(),
         };
         let offer = self.offer(task.txn, cx);
         let mut reply = Offer::reply(call, result, offer);
+        self.store.iter_mut().for_each(|it| it.pass_on(task.txn, &mut reply));
         reply.wants_last_call = (cx.workload.has_last_calls && cx.dice.chance(333)).then_some(true);
         self.porter.reply(reply, encode(&task.accesses), cx);
     }
@@ -249,7 +257,9 @@ impl Server {
     fn stop_tasks(&mut self, txn: TxnId, cx: &mut Context) {
         for (call, _) in self.tasks.extract_if(.., |_, task| task.txn == txn) {
             let result = Abort::new(Reason::Failure, "it ended during the call").into();
-            self.porter.reply(Offer::reply(call, result, None), encode(&[]), cx);
+            let mut reply = Offer::reply(call, result, None);
+            self.store.iter_mut().for_each(|it| it.pass_on(txn, &mut reply));
+            self.porter.reply(reply, encode(&[]), cx);
         }
         self.calls.retain(|_, (of, _)| *of != txn);
     }

@@ -9,7 +9,7 @@ use amalgam::{
 };
 use amalgam_wire::{
     Abort, HostId, Reason, TxnId,
-    local::{Notice, Request},
+    local::{Notice, Reply, Request},
 };
 use bytes::Bytes;
 
@@ -46,7 +46,11 @@ impl Store {
         let host = if service == Service::Roaming { HostId::MAX } else { cx.host };
         let (id, alarm) = (StoreId { host, service, life }, Duration::ZERO);
         let is_plain = cx.dice.chance(cx.workload.plain);
-        let options = if is_plain { durability.with_two_phase_commit() } else { durability.into() };
+        let options = match cx.workload.has_early_locks {
+            _ if is_plain => durability.with_two_phase_commit(),
+            true if service != Service::Bills => durability.with_early_locks(),
+            _ => durability.into(),
+        };
         let mut machine = Machine::new(service.name(), options);
         if let Some(bytes) = cx.workload.bookmark_bytes {
             machine = machine.with_bookmark_interval(bytes);
@@ -75,7 +79,13 @@ impl Store {
     }
 
     /// Reads the job's cell, and replaces it if the job writes. After a wait, call it again.
-    pub fn access(&mut self, txn: TxnId, job: &Job, cx: &mut Context) -> Result<AccessId, Setback> {
+    pub fn access(
+        &mut self,
+        txn: TxnId,
+        job: &Job,
+        is_last_call: bool,
+        cx: &mut Context,
+    ) -> Result<AccessId, Setback> {
         let key = Bytes::from(vec![job.key]);
         let mode = if job.write_bytes.is_some() { Mode::Exclusive } else { Mode::Shared };
         let value = self.execute(txn, Operation::Read(key.clone(), mode), cx)?;
@@ -93,7 +103,7 @@ impl Store {
             }
             true => Currency::Displaced,
         };
-        let id = cx.truth.access(txn, cell, saw, job.write_bytes.is_some(), copy);
+        let id = cx.truth.access(txn, cell, saw, job.write_bytes.is_some(), copy, is_last_call);
         if let Some(bytes) = job.write_bytes {
             let value = encode(&vec![id; bytes.div_ceil(4) as usize]);
             self.execute(txn, Operation::Write(key, Some(value)), cx)?;
@@ -122,6 +132,11 @@ impl Store {
 
     pub fn offer(&mut self, txn: TxnId) -> Option<Offer> {
         self.machine.offer(txn)
+    }
+
+    pub fn pass_on(&mut self, txn: TxnId, reply: &mut Reply) {
+        let answer = reply.result.answer.as_ref().expect("every call is answered");
+        reply.taken = self.machine.pass_on(txn, reply.call, answer);
     }
 
     pub fn poll_cleared(&mut self) -> Option<Hurdle> {

@@ -103,6 +103,8 @@ pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Co
         for index in 0..trace.header.services.len() as u16 {
             let (plan, is_volatile) = (plan.clone(), trace.header.is_volatile(index));
             let state = if is_volatile { Durability::Volatile } else { Durability::Recoverable };
+            let has_early_locks = trace.header.services[usize::from(index)].early_locks;
+            let state = if has_early_locks { state.with_early_locks() } else { state.into() };
             let waits = waits.clone();
             let server = move || Server::new(plan.clone(), waits.clone(), index, state);
             world.add_process(machine, role(server));

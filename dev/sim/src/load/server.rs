@@ -5,12 +5,12 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 use amalgam::{
     locks::Mode,
     server::Offer,
-    store::{Addition, Durability, Hurdle, Machine, Operation, Step},
+    store::{Addition, Hurdle, Machine, Operation, Options, Step},
 };
 use amalgam_core::Time;
 use amalgam_wire::{
     Abort, Answer, Reason, TxnId,
-    local::{End, Interrupt, Invoke, Notice},
+    local::{End, Interrupt, Invoke, Notice, Reply},
 };
 use bytes::{Buf, Bytes};
 
@@ -29,7 +29,7 @@ pub struct Server {
     plan: Rc<Plan>,
     waits: Waits,
     index: u16,
-    durability: Durability,
+    options: Options,
     store: Machine,
     /// Numbered in order of arrival.
     tasks: BTreeMap<(TxnId, u32), Task>,
@@ -46,10 +46,10 @@ struct Task {
 }
 
 impl Server {
-    pub fn new(plan: Rc<Plan>, waits: Waits, index: u16, durability: Durability) -> Self {
-        let store = Machine::new(&service_name(index), durability);
+    pub fn new(plan: Rc<Plan>, waits: Waits, index: u16, options: Options) -> Self {
+        let store = Machine::new(&service_name(index), options);
         let (tasks, txns) = Default::default();
-        Self { plan, waits, index, durability, store, tasks, txns, last_task: 0, alarm: None }
+        Self { plan, waits, index, options, store, tasks, txns, last_task: 0, alarm: None }
     }
 
     fn invoke(&mut self, Invoke { call, txn, mut payload, .. }: Invoke, cx: &mut Context) {
@@ -103,8 +103,9 @@ impl Server {
         let Some(task) = self.tasks.remove(&id) else { return };
         self.txns.remove(&number);
         let offer = self.store.offer(txn);
+        let taken = self.store.pass_on(txn, task.call, &answer);
         self.send_requests(cx);
-        cx.send(Offer::reply(task.call, answer.into(), offer));
+        cx.send(Reply { taken, ..Offer::reply(task.call, answer.into(), offer) });
     }
 
     fn tasks_of(&self, txn: TxnId, is_it: impl Fn(&Task) -> bool) -> Vec<(TxnId, u32)> {
@@ -113,10 +114,8 @@ impl Server {
     }
 
     fn drive(&mut self, cx: &mut Context) {
-        while let Some(hurdle @ (Hurdle::Lock(txn, _) | Hurdle::Log(txn))) =
-            self.store.poll_cleared()
-        {
-            for id in self.tasks_of(txn, |task| task.hurdle == Some(hurdle)) {
+        while let Some(hurdle) = self.store.poll_cleared() {
+            for id in self.tasks_of(hurdle.txn(), |task| task.hurdle == Some(hurdle)) {
                 self.access(id, cx);
             }
         }
@@ -166,7 +165,7 @@ impl Actor for Server {
     }
 
     fn disconnected(&mut self, _: &mut Context) {
-        *self = Self::new(self.plan.clone(), self.waits.clone(), self.index, self.durability);
+        *self = Self::new(self.plan.clone(), self.waits.clone(), self.index, self.options);
     }
 }
 

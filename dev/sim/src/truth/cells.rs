@@ -106,10 +106,14 @@ impl Truth {
         saw: Option<AccessId>,
         wrote: bool,
         copy: Currency,
+        is_last_call: bool,
     ) -> AccessId {
         let writer = saw.map(|saw| self.cells[saw]);
         let version = writer.map_or(0, |writer| writer.version + 1);
-        if let Some(writer) = writer.filter(|writer| writer.txn != txn) {
+        let (id, at) = (self.cells.accesses.len() as AccessId, self.tick());
+        self.cells.accesses.push(Access { txn, cell, saw, wrote, at, version, copy });
+        let is_early = self.note_early(id, is_last_call);
+        if let Some(writer) = writer.filter(|writer| writer.txn != txn && !is_early) {
             self.note_fate(writer.txn, true, Hearer::Reader(txn));
         }
         // `judge_freshness` sees to it that no owner is shown what an old copy or a reverted machine has missed.
@@ -118,9 +122,7 @@ impl Truth {
             let fresh = version >= newest;
             require!(self, fresh, Durability, "{txn} missed what {by} had committed to {cell:?}");
         }
-        let at = self.tick();
-        self.cells.accesses.push(Access { txn, cell, saw, wrote, at, version, copy });
-        self.cells.accesses.len() as AccessId - 1
+        id
     }
 
     /// From now on every read must see what the transaction wrote.
@@ -138,6 +140,7 @@ impl Truth {
     /// Judges the whole run. The transactions from `audit` on began when all others were over.
     pub fn judge_history(&mut self, audit: usize) {
         self.settle_lives();
+        self.settle_takers();
         let committed = self.attempts.values().filter(|attempt| attempt.is_committed());
         let real: BTreeSet<AccessId> =
             committed.flat_map(|attempt| attempt.accesses.iter().copied()).collect();
@@ -154,7 +157,7 @@ impl Truth {
             }
         }
 
-        self.judge_locks(accesses());
+        self.judge_locks(&real);
 
         let auditors: BTreeSet<_> = self.begun[audit..].iter().collect();
         let mut order = Order::default();
@@ -179,17 +182,19 @@ impl Truth {
 
     /// A transaction commits only if it had all its locks when it asked to. The news hides nearly
     /// every loss of a lock from the other judges, so this one looks for the loss itself.
-    fn judge_locks(&self, committed: impl Iterator<Item = Access> + Clone) {
-        let writes = committed.clone().filter(|it| it.wrote);
-        let overwrites = BTreeMap::from_iter(writes.map(|it| ((it.cell, it.saw), it)));
-        for Access { txn, cell, saw, .. } in committed {
-            let Some(&Access { txn: by, at, .. }) = overwrites.get(&(cell, saw)) else { continue };
+    fn judge_locks(&self, committed: &BTreeSet<AccessId>) {
+        let writes = committed.iter().map(|&id| (self.cells[id], id)).filter(|(it, _)| it.wrote);
+        let overwrites = BTreeMap::from_iter(writes.map(|(it, id)| ((it.cell, it.saw), id)));
+        for Access { txn, cell, saw, .. } in committed.iter().map(|&id| self.cells[id]) {
+            let Some(&id) = overwrites.get(&(cell, saw)) else { continue };
+            let Access { txn: by, at, .. } = self.cells[id];
+            let was_passed = self.early.last.contains(&id) && self.has_called_last(txn, cell.store);
             let holder = self.last_committed_heir(txn);
             let was_locked = Some(at) < self.attempts[&holder].commit_asked;
             let is_own = self.founder(by) == self.founder(txn);
             require!(
                 self,
-                is_own || !was_locked,
+                is_own || was_passed || !was_locked,
                 Serializability,
                 "{by} overwrote {cell:?} under the lock of {holder}, which committed"
             );

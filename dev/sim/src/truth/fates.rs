@@ -242,8 +242,8 @@ impl Truth {
             Reason::Deadlock => self.waits.is_victim(txn),
             Reason::Requested => attempt.released_at.is_some() && attempt.commit_asked.is_none(),
             Reason::Vetoed => attempt.objections.contains(&Reason::Vetoed),
-            // Only a server may give this reason, and none of the simulator's does.
-            Reason::Conflict => false,
+            // The simulator's servers have no other cause for it.
+            Reason::Conflict => self.has_taken_early(txn),
             // This and a failure are held against the health of its hosts, below.
             Reason::Overload => true,
             Reason::Failure => may_have_missed_a_host,

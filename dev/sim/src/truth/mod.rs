@@ -15,6 +15,7 @@ pub(crate) use require;
 
 mod cells;
 mod diaries;
+mod early;
 mod fates;
 mod heirs;
 mod lineage;
@@ -128,6 +129,7 @@ pub struct Truth {
     handlers: views::Handlers,
     fork: Option<reverts::Fork>,
     cells: cells::Cells,
+    early: early::Early,
     waits: waits::Waits,
     diaries: BTreeMap<HostId, diaries::Diary>,
 }

@@ -255,12 +255,20 @@ impl Truth {
     fn lasting_writes(&self) -> BTreeSet<AccessId> {
         let mut lasting = BTreeSet::new();
         for (id, access) in self.cells.accesses.iter().enumerate().rev() {
+            let id = id as AccessId;
+            let is_final = !self.early.takings.contains(&id) || self.is_acknowledged(id);
             let has_lasted = |&saw: &AccessId| {
-                self.cells[saw].txn != access.txn || lasting.contains(&(id as AccessId))
+                self.cells[saw].txn != access.txn && is_final || lasting.contains(&id)
             };
             lasting.extend(access.saw.filter(has_lasted));
         }
         lasting
+    }
+
+    /// Whether an owner that was shown the access has heard of a commit.
+    fn is_acknowledged(&self, id: AccessId) -> bool {
+        let mut lives = self.lives_of(self.cells[id].txn).into_iter().map(|it| &self.attempts[&it]);
+        lives.any(|it| it.acknowledged.is_some() && it.accesses.contains(&id))
     }
 
     fn writes_of(&self, life: TxnId) -> BTreeSet<AccessId> {

@@ -107,6 +107,7 @@ impl Truth {
             },
         };
         view.path.push(host);
+        self.rely_on(&view.known);
         self.handlers.add(view)
     }
 

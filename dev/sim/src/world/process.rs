@@ -17,6 +17,8 @@ use crate::{
 };
 
 const REDIAL: Duration = ms(50);
+/// With early locks, so many owners come in place of one.
+const CROWD: usize = 4;
 
 pub struct Process {
     pub machine: MachineId,
@@ -66,10 +68,13 @@ impl Process {
 
 impl World {
     pub fn add_process(&mut self, machine: MachineId, role: Role) {
-        let id = self.processes.len();
-        self.processes.push(Process::new(machine, role));
-        self.machines[machine].processes.push(id);
-        self.agenda.after(Duration::ZERO, Event::Dial(id));
+        let is_crowd = matches!(role, Role::Owner) && self.mix.workload.has_early_locks;
+        for role in std::iter::repeat_n(role, if is_crowd { CROWD } else { 1 }) {
+            let id = self.processes.len();
+            self.processes.push(Process::new(machine, role));
+            self.machines[machine].processes.push(id);
+            self.agenda.after(Duration::ZERO, Event::Dial(id));
+        }
     }
 
     /// Puts a process back to where it was in a snapshot of this age. An owner takes the place of one that

@@ -21,7 +21,7 @@ CAUTION_WARY: Caution
 CAUTION_JAMMED: Caution
 
 class RequestFrame(_message.Message):
-    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "ask_first_host", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "follow", "cut_marked", "previewed", "deadlock", "ask_status", "inspect", "reload", "seize", "terminate")
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "ask_first_host", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "locks_kept", "write", "force", "scan", "move_tail", "follow", "cut_marked", "previewed", "deadlock", "ask_status", "inspect", "reload", "seize", "terminate")
     HELLO_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
@@ -41,6 +41,7 @@ class RequestFrame(_message.Message):
     REPLY_FIELD_NUMBER: _ClassVar[int]
     BALLOT_FIELD_NUMBER: _ClassVar[int]
     QUIT_FIELD_NUMBER: _ClassVar[int]
+    LOCKS_KEPT_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
@@ -73,6 +74,7 @@ class RequestFrame(_message.Message):
     reply: Reply
     ballot: Ballot
     quit: Quit
+    locks_kept: LocksKept
     write: Write
     force: Force
     scan: Scan
@@ -86,10 +88,10 @@ class RequestFrame(_message.Message):
     reload: Reload
     seize: Seize
     terminate: Terminate
-    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., locks_kept: _Optional[_Union[LocksKept, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
-    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "plan_report", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "bookmark", "deadlock", "status", "inspected", "reloaded")
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "plan_report", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "keep_locks", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "bookmark", "deadlock", "status", "inspected", "reloaded")
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
@@ -105,6 +107,7 @@ class NoticeFrame(_message.Message):
     END_FIELD_NUMBER: _ClassVar[int]
     BEQUEATH_FIELD_NUMBER: _ClassVar[int]
     INTERRUPT_FIELD_NUMBER: _ClassVar[int]
+    KEEP_LOCKS_FIELD_NUMBER: _ClassVar[int]
     FORCED_FIELD_NUMBER: _ClassVar[int]
     SCANNED_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_WANTED_FIELD_NUMBER: _ClassVar[int]
@@ -131,6 +134,7 @@ class NoticeFrame(_message.Message):
     end: End
     bequeath: Bequeath
     interrupt: Interrupt
+    keep_locks: KeepLocks
     forced: Forced
     scanned: Scanned
     checkpoint_wanted: CheckpointWanted
@@ -142,7 +146,7 @@ class NoticeFrame(_message.Message):
     status: Status
     inspected: _inspect_pb2.Inspected
     reloaded: Reloaded
-    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., plan_report: _Optional[_Union[PlanReport, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., plan_report: _Optional[_Union[PlanReport, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., keep_locks: _Optional[_Union[KeepLocks, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("version", "hides_ids")
@@ -437,7 +441,7 @@ class Redeem(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
 
 class Attach(_message.Message):
-    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log", "prepares_when_asked", "can_interrupt", "gives_snapshots", "marks_cuts", "takes_previews", "takes_bookmarks", "bookmark", "heeds_read_only")
+    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log", "prepares_when_asked", "can_interrupt", "gives_snapshots", "marks_cuts", "takes_previews", "takes_bookmarks", "bookmark", "heeds_read_only", "passes_locks")
     TAG_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     STYLE_FIELD_NUMBER: _ClassVar[int]
@@ -452,6 +456,7 @@ class Attach(_message.Message):
     TAKES_BOOKMARKS_FIELD_NUMBER: _ClassVar[int]
     BOOKMARK_FIELD_NUMBER: _ClassVar[int]
     HEEDS_READ_ONLY_FIELD_NUMBER: _ClassVar[int]
+    PASSES_LOCKS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     name: str
     style: _txn_pb2.Style
@@ -466,7 +471,8 @@ class Attach(_message.Message):
     takes_bookmarks: bool
     bookmark: bytes
     heeds_read_only: bool
-    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ..., can_interrupt: _Optional[bool] = ..., gives_snapshots: _Optional[bool] = ..., marks_cuts: _Optional[bool] = ..., takes_previews: _Optional[bool] = ..., takes_bookmarks: _Optional[bool] = ..., bookmark: _Optional[bytes] = ..., heeds_read_only: _Optional[bool] = ...) -> None: ...
+    passes_locks: bool
+    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ..., can_interrupt: _Optional[bool] = ..., gives_snapshots: _Optional[bool] = ..., marks_cuts: _Optional[bool] = ..., takes_previews: _Optional[bool] = ..., takes_bookmarks: _Optional[bool] = ..., bookmark: _Optional[bytes] = ..., heeds_read_only: _Optional[bool] = ..., passes_locks: _Optional[bool] = ...) -> None: ...
 
 class Bookmark(_message.Message):
     __slots__ = ("token", "undecided", "is_earlier_valid")
@@ -509,7 +515,7 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent", "has_lineage", "callers", "tasks", "owner", "caller", "is_read_only")
+    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent", "has_lineage", "callers", "tasks", "owner", "caller", "is_read_only", "passes_after")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -528,6 +534,7 @@ class Invoke(_message.Message):
     OWNER_FIELD_NUMBER: _ClassVar[int]
     CALLER_FIELD_NUMBER: _ClassVar[int]
     IS_READ_ONLY_FIELD_NUMBER: _ClassVar[int]
+    PASSES_AFTER_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
@@ -546,10 +553,11 @@ class Invoke(_message.Message):
     owner: _txn_pb2.Identity
     caller: _txn_pb2.Identity
     is_read_only: bool
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ..., parent: _Optional[int] = ..., has_lineage: _Optional[bool] = ..., callers: _Optional[_Iterable[int]] = ..., tasks: _Optional[_Iterable[int]] = ..., owner: _Optional[_Union[_txn_pb2.Identity, _Mapping]] = ..., caller: _Optional[_Union[_txn_pb2.Identity, _Mapping]] = ..., is_read_only: _Optional[bool] = ...) -> None: ...
+    passes_after: int
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ..., parent: _Optional[int] = ..., has_lineage: _Optional[bool] = ..., callers: _Optional[_Iterable[int]] = ..., tasks: _Optional[_Iterable[int]] = ..., owner: _Optional[_Union[_txn_pb2.Identity, _Mapping]] = ..., caller: _Optional[_Union[_txn_pb2.Identity, _Mapping]] = ..., is_read_only: _Optional[bool] = ..., passes_after: _Optional[int] = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes", "wants_last_call")
+    __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes", "wants_last_call", "taken")
     CALL_FIELD_NUMBER: _ClassVar[int]
     RESULT_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
@@ -557,6 +565,7 @@ class Reply(_message.Message):
     HAS_WAITED_FIELD_NUMBER: _ClassVar[int]
     LIVE_BYTES_FIELD_NUMBER: _ClassVar[int]
     WANTS_LAST_CALL_FIELD_NUMBER: _ClassVar[int]
+    TAKEN_FIELD_NUMBER: _ClassVar[int]
     call: int
     result: _txn_pb2.CallResult
     offer: _txn_pb2.Vote
@@ -564,7 +573,32 @@ class Reply(_message.Message):
     has_waited: bool
     live_bytes: int
     wants_last_call: bool
-    def __init__(self, call: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ..., offer: _Optional[_Union[_txn_pb2.Vote, str]] = ..., locks_are_logged: _Optional[bool] = ..., has_waited: _Optional[bool] = ..., live_bytes: _Optional[int] = ..., wants_last_call: _Optional[bool] = ...) -> None: ...
+    taken: Taken
+    def __init__(self, call: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ..., offer: _Optional[_Union[_txn_pb2.Vote, str]] = ..., locks_are_logged: _Optional[bool] = ..., has_waited: _Optional[bool] = ..., live_bytes: _Optional[int] = ..., wants_last_call: _Optional[bool] = ..., taken: _Optional[_Union[Taken, _Mapping]] = ...) -> None: ...
+
+class Taken(_message.Message):
+    __slots__ = ("writers", "readers", "ahead")
+    WRITERS_FIELD_NUMBER: _ClassVar[int]
+    READERS_FIELD_NUMBER: _ClassVar[int]
+    AHEAD_FIELD_NUMBER: _ClassVar[int]
+    writers: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
+    readers: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
+    ahead: int
+    def __init__(self, writers: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., readers: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., ahead: _Optional[int] = ...) -> None: ...
+
+class KeepLocks(_message.Message):
+    __slots__ = ("txn",)
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+
+class LocksKept(_message.Message):
+    __slots__ = ("txn", "is_misled")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    IS_MISLED_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    is_misled: bool
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., is_misled: _Optional[bool] = ...) -> None: ...
 
 class Prepare(_message.Message):
     __slots__ = ("txn", "keep_locks")

@@ -27,6 +27,7 @@ async def serve(
     *,
     recoverable: bool = True,
     coordinator_log: bool = True,
+    early_locks: bool = False,
     socket: Path | None = None,
 ) -> NoReturn:
     """Serves calls to `name` with `handler`, through any number of restarts of the daemon.
@@ -38,9 +39,19 @@ async def serve(
 
     Without `coordinator_log` it uses plain two-phase commit. A commit then takes four round trips
     instead of one, and in return the store's restart never waits for another host's group.
+
+    With `early_locks`, a hot key's lock goes from one plan to the next as the handler returns, so
+    one key carries thousands of plans a second. It is off because a handler may then read a write
+    that later aborts, in which case its own plan is retried. Turn it on for a store with a hot key
+    whose handlers do nothing outside their transaction. See journal/early-locks.md.
     """
     await door(
-        name, handler, recoverable=recoverable, coordinator_log=coordinator_log, socket=socket
+        name,
+        handler,
+        recoverable=recoverable,
+        coordinator_log=coordinator_log,
+        early_locks=early_locks,
+        socket=socket,
     ).serve()
 
 
@@ -50,14 +61,17 @@ def door(
     *,
     recoverable: bool = True,
     coordinator_log: bool = True,
+    early_locks: bool = False,
     socket: Path | None = None,
 ) -> Door[Access]:
     """A store for work that comes with a token. With a `handler` it answers calls as well."""
+    if early_locks and not coordinator_log:
+        raise ValueError("early_locks needs coordinator_log: leave out one of the two arguments")
     ended: list[Store] = []
 
     async def open_session(link: Link) -> _Session:
         link.server_name = name
-        store = Store(name, recoverable, coordinator_log, link.welcome.host)
+        store = Store(name, recoverable, coordinator_log, link.welcome.host, early_locks)
         if ended:
             store.follow(ended.pop())
         link.closed.add_done_callback(lambda _: ended.append(store))

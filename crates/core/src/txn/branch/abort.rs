@@ -186,6 +186,7 @@ impl Branch {
                 self.send_objection(cx, &abort);
             }
             self.interrupt(cx, shared, &abort, self.is_late(), &mut callers);
+            self.withdraw_writes(cx, shared);
             if self.is_root() {
                 self.chain.orphan_heir(&abort);
                 let guard = match self.has_called() {
@@ -324,6 +325,9 @@ impl Branch {
     }
 
     fn advance_abort_at_root(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
+        if self.has_unsettled_veto(cx, shared) {
+            return;
+        }
         let State::Stopped(stop) = &mut self.state else { return };
         let returns = Returns {
             are_in: self.calls.is_empty(),

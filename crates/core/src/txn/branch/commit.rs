@@ -17,6 +17,7 @@ use crate::{
         batching::has_packets_to_spare,
         causes::{already_ended, forgotten_call},
         coordinator::{Coordinator, Work},
+        early::Footing,
         shared::Shared,
         stop::Word,
     },
@@ -52,6 +53,8 @@ impl Branch {
             own_vote: self.participant.members().strongest(),
             has_heir: self.chain.next().is_some(),
             has_called: self.has_called(),
+            rests_on_decisions: shared.early.footing(self.txn) != Footing::Firm
+                && !planted!("early-reader-unforced"),
         };
         self.enter(cx.now, State::Deciding);
         if self.role.coordinator().decide(cx, &mut shared.proofs, self.tree.ballots_mut(), work) {

@@ -27,6 +27,7 @@ mod checkpoint;
 mod commit;
 mod confirm;
 mod describe;
+mod early;
 mod returns;
 mod servers;
 mod tokens;

@@ -54,6 +54,9 @@ impl Branch {
         if !self.calls.is_for(reply.call, server) {
             return;
         }
+        if let Some(taken) = &reply.taken {
+            shared.early.follow(cx, self.txn, server, taken);
+        }
         // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
         if let Some(Answer::Aborted(abort)) = &mut reply.result.answer
             && abort.reason() == Reason::Deadlock

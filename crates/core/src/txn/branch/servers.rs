@@ -128,6 +128,7 @@ impl Branch {
             owner,
             caller,
             is_read_only: is_read_only.then_some(true),
+            passes_after: shared.early.deliver(txn, server),
             parent: (self.calls.lineages.ancestors(cx.config.host, call))
                 .find(|&it| self.calls.is_for(it, server)),
         };
@@ -184,6 +185,9 @@ impl Branch {
         (session, server): (SessionId, ServerId),
     ) {
         let is_preparing = matches!(self.state, State::Preparing);
+        if shared.early.store_of(self.txn) == Some(server) && !planted!("passer-reopens") {
+            self.participant.keep_closed(cx, server);
+        }
         if self.calls.involve(session, server)
             || self.participant.needs_locks_of(server, is_preparing)
         {

@@ -77,6 +77,9 @@ impl Branch {
         if self.deadline <= cx.now {
             return self.fail(cx, shared, Abort::new(Reason::Timeout, "its deadline passed"));
         }
+        if !shared.early.take_turn(self.txn) {
+            return;
+        }
         self.stage.make_late();
         if self.tree.unvoted().is_empty() && self.has_all_votes() && self.chain.next().is_none() {
             self.participant.bind_offers();

@@ -63,7 +63,7 @@ enum Decision {
     /// The force of the record that says so.
     Logged(Ticket),
     /// It only read, but the host's news must be forced: whoever overwrites what it has read must get that news, even
-    /// after a loss of power.
+    /// after a loss of power. Or the decisions must, whose writes it has read.
     Forced(Ticket),
     /// It only read, so a proof is enough.
     Proved(Ticket),
@@ -78,6 +78,8 @@ pub(crate) struct Work {
     pub has_heir: bool,
     /// Some server, here or elsewhere, may have done work for it.
     pub has_called: bool,
+    /// It has seen [writes](crate::txn::early) whose decisions are in the log, and not yet forced.
+    pub rests_on_decisions: bool,
 }
 
 impl Coordinator {
@@ -152,7 +154,7 @@ impl Coordinator {
         }
         let decision = if takes_effect {
             Decision::Logged(proofs.force(cx, txn))
-        } else if work.has_called && !cx.is_news_forced() {
+        } else if work.rests_on_decisions || work.has_called && !cx.is_news_forced() {
             cx.log.pledge(digest);
             Decision::Forced(proofs.force(cx, txn))
         } else {

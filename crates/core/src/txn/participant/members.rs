@@ -311,6 +311,10 @@ impl Members {
         }
     }
 
+    pub fn close(&mut self, cx: &mut TxnContext, server: ServerId) {
+        self.find(server).into_iter().for_each(|it| it.close(cx.servers));
+    }
+
     /// Closes the servers that have written and are among the wanted, and returns their names.
     pub fn close_writers(
         &mut self,
@@ -385,12 +389,12 @@ impl Members {
         self.list.iter().any(Member::is_voting)
     }
 
-    /// An immediate server has yet to be told that the commit has begun, which takes a Prepare.
     pub fn have_all_voted(&self) -> bool {
-        self.list.iter().all(|it| match it.style {
-            Style::TwoPhase => matches!(it.standing, Standing::Offered(_) | Standing::Voted),
-            style => style != Style::Immediate,
-        })
+        self.list.iter().all(Member::needs_no_prepare)
+    }
+
+    pub fn have_voted_but_for(&self, server: ServerId) -> bool {
+        self.list.iter().all(|it| it.server == server || it.needs_no_prepare())
     }
 
     /// Whether their offers may count as votes, with no Prepare.
@@ -483,6 +487,14 @@ impl Member {
 
     fn is_voting(&self) -> bool {
         matches!(self.standing, Standing::Asked | Standing::Overtaken)
+    }
+
+    /// An immediate server has yet to be told that the commit has begun, which takes a Prepare.
+    fn needs_no_prepare(&self) -> bool {
+        match self.style {
+            Style::TwoPhase => matches!(self.standing, Standing::Offered(_) | Standing::Voted),
+            style => style != Style::Immediate,
+        }
     }
 
     fn has_only_read(&self) -> bool {

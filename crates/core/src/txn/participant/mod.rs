@@ -253,6 +253,11 @@ impl Participant {
         }
     }
 
+    /// A server that has died may not start again until this branch has ended.
+    pub fn keep_closed(&mut self, cx: &mut TxnContext, server: ServerId) {
+        self.members.close(cx, server);
+    }
+
     /// See [`Members::forget`].
     pub fn forget(&mut self, server: ServerId) {
         self.members.forget(server);

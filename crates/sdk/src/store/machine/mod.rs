@@ -6,6 +6,7 @@ mod further_waits;
 mod large;
 mod operations;
 mod overlaps;
+mod passing;
 mod results;
 mod scans;
 mod snapshots;
@@ -31,8 +32,15 @@ pub use self::{
     scans::{Cursor, Page},
 };
 use self::{
-    events::Events, further_waits::FurtherWaits, large::owner_of, overlaps::Overlaps,
-    results::Results, scans::Ranges, snapshots::Snapshots, twins::Twins,
+    events::Events,
+    further_waits::FurtherWaits,
+    large::owner_of,
+    overlaps::Overlaps,
+    passing::{Passage, Traces},
+    results::Results,
+    scans::Ranges,
+    snapshots::Snapshots,
+    twins::Twins,
 };
 use super::{
     Durability, Options, Values, Writes,
@@ -82,6 +90,20 @@ pub enum Hurdle {
     Call(TxnId, u64),
     /// A snapshot that is being opened. Several operations may wait for the same.
     Snapshot(TxnId),
+    /// The ends of those who have passed a lock on early.
+    Commits(TxnId),
+}
+
+impl Hurdle {
+    /// The transaction that waits.
+    pub fn txn(self) -> TxnId {
+        let (Self::Lock(txn, _)
+        | Self::Log(txn)
+        | Self::Call(txn, _)
+        | Self::Snapshot(txn)
+        | Self::Commits(txn)) = self;
+        txn
+    }
 }
 
 /// A store for the life of one connection.
@@ -101,6 +123,7 @@ pub struct Machine {
     /// The sum of theirs.
     growth_bytes: u64,
     locks: LockTable,
+    traces: Traces,
     order: CallOrder,
     /// By age and birth host, the tries whose calls fitted no serial order, and what their owners were told.
     tangled: BTreeMap<(u64, HostId), String>,
@@ -165,12 +188,14 @@ struct Part {
     /// It broke a rule, whether or not its handler passed that on.
     doomed: bool,
     has_waited: bool,
+    /// If it is a plan that makes its last calls here.
+    passage: Option<Box<Passage>>,
 }
 
 impl Machine {
     /// An empty store, whose first request attaches as `name`.
     pub fn new(name: &str, options: impl Into<Options>) -> Self {
-        let Options { durability, coordinator_log } = options.into();
+        let Options { durability, coordinator_log, early_locks } = options.into();
         let attach = Attach {
             tag: TAG,
             name: name.into(),
@@ -186,6 +211,7 @@ impl Machine {
             takes_bookmarks: Some(durability == Durability::Recoverable),
             bookmark: None,
             heeds_read_only: Some(true),
+            passes_locks: early_locks.then_some(true),
         };
         Self {
             host: 0,
@@ -196,6 +222,7 @@ impl Machine {
             parts: FxHashMap::default(),
             growth_bytes: 0,
             locks: LockTable::new(),
+            traces: Traces::default(),
             order: CallOrder::default(),
             tangled: BTreeMap::new(),
             ranges: Ranges::default(),
@@ -234,7 +261,9 @@ impl Machine {
             Notice::Interrupt(interrupt) => {
                 self.locks.cancel_all(interrupt.txn);
                 self.further_waits.note_change();
+                self.withdraw_writes(interrupt.txn);
             }
+            Notice::KeepLocks(keep) => self.keep_locks(keep.txn),
             Notice::End(end) => self.end(end.txn, end.committed),
             Notice::Bequeath(bequest) => self.bequeath(bequest),
             Notice::Forced(_) => self.writer.handle_forced(&mut self.requests),
@@ -257,6 +286,7 @@ impl Machine {
     pub fn offer(&mut self, txn: TxnId) -> Option<Offer> {
         let part = self.parts.get_mut(&txn).filter(|part| !part.doomed && part.redo.is_small())?;
         self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
+        part.passage.iter_mut().for_each(|it| it.has_offered = true);
         // Recovery gives an adder only the lock that adders share.
         let only_added = |key: &&Bytes| self.locks.held_by(txn, key) == Some(Mode::Add);
         let logged = part.writes.len() + part.counters.iter().filter(only_added).count();
@@ -379,6 +409,7 @@ impl Machine {
         part.read_only_calls.extend(invoke.is_read_only().then_some(invoke.call));
         part.origins.insert(invoke.call, Origin::of(self.host, invoke));
         self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
+        self.note_last_call(invoke);
     }
 
     fn vote(&mut self, txn: TxnId, keep_locks: bool) {
@@ -398,6 +429,7 @@ impl Machine {
     }
 
     fn end(&mut self, txn: TxnId, committed: bool) {
+        self.remove_traces(txn, committed);
         let Some(part) = self.parts.remove(&txn) else { return };
         self.tell_snapshots_of_end(txn, &part, committed);
         self.growth_bytes -= part.growth_bytes;

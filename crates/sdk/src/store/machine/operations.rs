@@ -36,7 +36,8 @@ impl Machine {
         if mode == Mode::Shared && self.ranges.covers(txn, key) {
             return Step::Done(self.read(txn, key));
         }
-        if let Err(step) = self.admit(txn, is_write).and_then(|()| self.lock(now, txn, key, mode)) {
+        let locked = self.admit(txn, is_write).and_then(|()| self.lock(now, txn, key, mode));
+        if let Err(step) = locked.and_then(|()| self.take_or_await(txn, key, mode)) {
             return step;
         }
         self.part(txn).unused.remove(key);
@@ -77,6 +78,7 @@ impl Machine {
             .is_ok_and(|count| self.escrow.admits(key, count, txn, addition));
         let mode = self.mode_for_add(txn, key, if is_safe { Mode::Add } else { Mode::Shared });
         self.lock(now, txn, key, mode)?;
+        self.await_traces(txn, key, mode)?;
         let answer = if self.locks.held_by(txn, key) == Some(Mode::Add) {
             self.put_in_escrow(txn, key, addition)?;
             Ok(true)
@@ -183,12 +185,15 @@ impl Machine {
         key: &Bytes,
         mode: Mode,
     ) -> Result<(), Step<T>> {
+        self.check_passage(txn, key)?;
         if self.locks.holds(txn, key, mode) {
             return Ok(());
         }
         let part = self.parts.get_mut(&txn).expect("it was admitted");
         part.allow_new_lock()?;
-        if let Some(abort) = self.locks.refusal(now, txn, part.rank, key, mode) {
+        // A last call waits for a few handlers, and not for their commits. So its queue moves too fast to spread.
+        let is_spared = part.passage.as_ref().is_some_and(|it| it.may_take());
+        if !is_spared && let Some(abort) = self.locks.refusal(now, txn, part.rank, key, mode) {
             return Err(part.turn_away(&abort.detail));
         }
         let acquired = self.locks.acquire(now, txn, part.rank, key.clone(), mode);
@@ -208,8 +213,8 @@ impl Machine {
         if let Some(version) = self.snapshots.version(txn) {
             return version.get(&self.values, key);
         }
-        if let Some(own) = self.parts[&txn].writes.get(key) {
-            return own.clone();
+        if let Some(latest) = self.parts[&txn].writes.get(key).or_else(|| self.traces.value(key)) {
+            return latest.clone();
         }
         let value = self.values.find(key);
         match self.escrow.sum(key, txn) {

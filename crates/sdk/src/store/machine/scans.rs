@@ -167,6 +167,7 @@ impl Machine {
         if let Some(locked) = self.first_locked_by_another(txn, &read) {
             if locked == rest.start {
                 self.lock_key(now, txn, &locked, Mode::Shared)?;
+                self.await_traces(txn, &locked, Mode::Shared)?;
                 return Ok(Page::default());
             }
             next = Some(locked);
@@ -189,7 +190,8 @@ impl Machine {
         let conflicts = move |(key, other): &&(Bytes, TxnId)| {
             *other != txn
                 && !key.starts_with(RESERVED)
-                && self.locks.held_by(*other, key).is_some_and(|it| it != Mode::Shared)
+                && (self.locks.held_by(*other, key).is_some_and(|it| it != Mode::Shared)
+                    || self.traces.conflict_with(key, Mode::Shared))
                 && !self.ranges.covers(txn, key)
         };
         let claims = claimed.range((range.start.clone(), TxnId::default())..);

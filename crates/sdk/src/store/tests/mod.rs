@@ -6,6 +6,7 @@ mod events;
 mod further_waits;
 mod large;
 mod overlaps;
+mod passing;
 mod results;
 mod scans;
 
