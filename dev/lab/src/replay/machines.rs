@@ -2,13 +2,14 @@
 //! the cluster itself, so they need no other way to reach each other.
 
 use std::{
-    path::Path,
+    path::PathBuf,
     time::{Duration, Instant, SystemTime},
 };
 
 use amalgam::Host;
 use anyhow::{Context, Result, ensure};
-use tokio::time::{sleep, timeout};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::Clock;
 use crate::{
@@ -17,7 +18,11 @@ use crate::{
     trace::Op,
 };
 
-const CLOCK_SAMPLES: usize = 32;
+const CLOCK_SAMPLES_IN_ALL: usize = 3200;
+/// Each machine reads the clock so much later than the one before.
+const CLOCK_TURN: Duration = Duration::from_millis(4);
+/// From each host.
+const LINKS_AT_ONCE: usize = 8;
 const PARTING_PATIENCE: Duration = Duration::from_secs(5);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
 
@@ -26,16 +31,21 @@ const POLL_PAUSE: Duration = Duration::from_millis(50);
 pub enum Milestone {
     /// Its hosts are ready.
     Ready,
+    /// They have called all others.
+    Linked,
     /// Its transactions have ended and its faults are healed.
     Loaded,
     /// It has read its final cells.
     Done,
 }
 
-/// This machine's line to the others.
-pub struct Machines {
+/// This machine's lines to the others.
+pub struct Machines(Vec<Line>);
+
+/// One of this machine's hosts.
+struct Line {
+    host: u16,
     owner: Host,
-    ours: Vec<u16>,
 }
 
 /// One reading of the run's clock, which is the time of day on host 0's machine.
@@ -47,59 +57,40 @@ pub struct Reading {
 }
 
 impl Machines {
-    pub async fn connect(socket: &Path, ours: Vec<u16>) -> Result<Self> {
-        Ok(Self { owner: Host::connect(socket).await?, ours })
+    pub async fn connect(sockets: &[(u16, PathBuf)]) -> Result<Self> {
+        let connect = async |(host, socket): &(u16, PathBuf)| {
+            anyhow::Ok(Line { host: *host, owner: Host::connect(socket).await? })
+        };
+        Ok(Self(try_join_all(sockets.iter().map(connect)).await?))
     }
 
     /// Marks `milestone` on our hosts, and waits until every host has it.
     pub async fn meet(&self, milestone: Milestone, patience: Duration) -> Result<()> {
-        self.mark(milestone).await?;
-        for host in 0..self.owner.hosts() as u16 {
-            let marked = async {
-                while !matches!(self.has(host, milestone).await, Ok(true)) {
-                    sleep(POLL_PAUSE).await;
-                }
-            };
-            let waited = timeout(patience, marked).await.ok();
-            waited.with_context(|| format!("host {host}'s machine is not {milestone:?}"))?;
-        }
-        Ok(())
+        let deadline = Instant::now() + patience;
+        try_join_all(self.0.iter().map(|line| line.meet(milestone, deadline))).await.map(drop)
+    }
+
+    /// Calls every host from each of ours, so that no link is made under load.
+    pub async fn use_every_link(&self, patience: Duration) -> Result<()> {
+        let hosts = self.0[0].hosts();
+        let calls = (1..hosts).flat_map(|ahead| self.0.iter().map(move |line| (line, ahead)));
+        let called = stream::iter(calls)
+            .map(Ok)
+            .try_for_each_concurrent(LINKS_AT_ONCE * self.0.len(), async |(line, ahead)| {
+                line.touch(line.ahead(ahead), "link", None).await.map(drop)
+            });
+        timeout(patience, called).await.ok().context("some hosts cannot reach each other")?
     }
 
     /// Keeps our hosts up until no machine needs them. The first to leave has seen that all are done, so
     /// a host that no longer answers says the same.
     pub async fn part(mut self, patience: Duration) {
-        self.owner = self.owner.with_patience(PARTING_PATIENCE).with_timeout(PARTING_PATIENCE);
-        let all_done = async {
-            self.mark(Milestone::Done).await?;
-            for host in 0..self.owner.hosts() as u16 {
-                while !self.has(host, Milestone::Done).await? {
-                    sleep(POLL_PAUSE).await;
-                }
-            }
-            sleep(10 * POLL_PAUSE).await;
-            anyhow::Ok(())
-        };
-        let _ = timeout(patience, all_done).await;
-    }
-
-    async fn mark(&self, milestone: Milestone) -> Result<()> {
-        for &host in &self.ours {
-            let marks = self.touch(host, milestone, Some(1)).await?;
-            ensure!(marks == 0, "this cluster has been used before: make a new one");
+        for Line { owner, .. } in &mut self.0 {
+            *owner = owner.clone().with_patience(PARTING_PATIENCE).with_timeout(PARTING_PATIENCE);
         }
-        Ok(())
-    }
-
-    async fn has(&self, host: u16, milestone: Milestone) -> Result<bool> {
-        Ok(self.touch(host, milestone, None).await? > 0)
-    }
-
-    async fn touch(&self, host: u16, milestone: Milestone, delta: Option<i64>) -> Result<i64> {
-        let op = Op { host, key: Key::from(format!("\0{milestone:?}")), delta, ..Op::default() };
-        let (name, op) = (AttemptId { id: 0, try_index: 0 }, &op);
-        let access = |caller| async move { cells::access(&caller, name, op).await };
-        Ok(self.owner.transact(access).await?.first().map_or(0, |cell| cell.value))
+        if self.meet(Milestone::Done, patience).await.is_ok() {
+            sleep(10 * POLL_PAUSE).await;
+        }
     }
 
     /// The answer was true at some moment of its round trip, so the shortest trip says the most.
@@ -110,11 +101,55 @@ impl Machines {
             let error = sent.elapsed() / 2;
             Ok(Reading { at: sent + error, time_of_day, error })
         };
-        let mut best = self.owner.transact(sample).await?;
-        for _ in 1..CLOCK_SAMPLES {
-            best = std::cmp::min_by_key(best, self.owner.transact(sample).await?, |it| it.error);
+        // Hundreds of machines that asked at once would measure their own queue.
+        let line @ Line { host, owner } = &self.0[0];
+        sleep(CLOCK_TURN * u32::from(*host) / self.0.len() as u32).await;
+        let samples = (CLOCK_SAMPLES_IN_ALL / line.hosts()).clamp(8, 32);
+        let mut best = owner.transact(sample).await?;
+        for _ in 1..samples {
+            best = std::cmp::min_by_key(best, owner.transact(sample).await?, |it| it.error);
         }
         Ok(best)
+    }
+}
+
+impl Line {
+    /// A dissemination barrier: in each round a host waits for the one that is twice as far ahead as
+    /// the last. So a host that is late is asked by few others, however many wait for it.
+    async fn meet(&self, milestone: Milestone, deadline: Instant) -> Result<()> {
+        for round in 0..self.hosts().next_power_of_two().ilog2() {
+            let (mark, other) = (format!("{milestone:?} {round}"), self.ahead(1 << round));
+            let met = async {
+                let marks = self.touch(self.host, &mark, Some(1)).await?;
+                ensure!(marks == 0, "this cluster has been used before: make a new one");
+                loop {
+                    match self.touch(other, &mark, None).await {
+                        Ok(1..) => return Ok(()),
+                        Err(error) if matches!(milestone, Milestone::Done) => return Err(error),
+                        _ => sleep(POLL_PAUSE).await,
+                    }
+                }
+            };
+            timeout_at(deadline.into(), met).await.ok().with_context(|| {
+                format!("host {other}'s machine, or one that it waits for, is not {milestone:?}")
+            })??;
+        }
+        Ok(())
+    }
+
+    async fn touch(&self, host: u16, mark: &str, delta: Option<i64>) -> Result<i64> {
+        let op = Op { host, key: Key::from(format!("\0{mark}")), delta, ..Op::default() };
+        let (name, op) = (AttemptId { id: 0, try_index: 0 }, &op);
+        let access = |caller| async move { cells::access(&caller, name, op).await };
+        Ok(self.owner.transact(access).await?.first().map_or(0, |cell| cell.value))
+    }
+
+    fn hosts(&self) -> usize {
+        self.owner.hosts() as usize
+    }
+
+    fn ahead(&self, places: usize) -> u16 {
+        ((usize::from(self.host) + places) % self.hosts()) as u16
     }
 }
 

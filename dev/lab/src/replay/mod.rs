@@ -58,6 +58,9 @@ use crate::{
 /// How long the cluster gets to recover once all faults are healed: enough to rebuild a large disk.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
 
+/// What it gets instead in a run that gives up: more than the checker allows for a decision.
+const LAST_PATIENCE: Duration = Duration::from_secs(12);
+
 /// Between the start of the threads and time 0, in which the feeder gets ahead.
 const HEAD_START: Duration = Duration::from_millis(100);
 
@@ -91,7 +94,8 @@ pub fn replay(
     sink: &mut impl Sink,
 ) -> Result<Summary> {
     let shared = options.share.as_ref().is_some_and(|it| it.0.len() < trace.header.hosts.into());
-    ensure!(!shared || options.start_at.is_some(), "a share of the hosts needs --start-at");
+    let has_start = options.start_at.is_some() || options.start_on_cue;
+    ensure!(!shared || has_start, "a share of the hosts needs --start-at");
     for &host in options.steal.iter().flat_map(Slices::hosts) {
         ensure!(host < trace.header.hosts.into(), "there is no host {host} to steal from");
     }
@@ -138,10 +142,11 @@ impl Driver<'_> {
         mut trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
         sink: &mut impl Sink,
     ) -> Result<Summary> {
-        let (ours, socket) = (self.stage.hosts(), &self.stage.sockets[0].1);
-        let machines = self.runtime.block_on(Machines::connect(socket, ours))?;
+        let machines = self.runtime.block_on(Machines::connect(&self.stage.sockets))?;
         let meet = |milestone, patience| self.runtime.block_on(machines.meet(milestone, patience));
         meet(Milestone::Ready, RECOVERY_PATIENCE)?;
+        self.runtime.block_on(machines.use_every_link(RECOVERY_PATIENCE))?;
+        meet(Milestone::Linked, RECOVERY_PATIENCE)?;
         let first_reading = self.runtime.block_on(machines.read_clock())?;
 
         trace.header.clock_error_us = Some(CLOCK_ERROR_US_UNKNOWN);
@@ -149,14 +154,21 @@ impl Driver<'_> {
         sink.header(&header)?;
         let (summary, written) = self.load(trace, first_reading, sink)?;
 
-        self.stage.wait_until_quiet(RECOVERY_PATIENCE)?;
-        meet(Milestone::Loaded, 10 * RECOVERY_PATIENCE)?;
+        self.stage.wait_until_quiet(self.patience())?;
+        // Another machine's transactions may go on for much longer than ours.
+        let for_others = self.patience() * if self.options.give_up_at.is_some() { 3 } else { 10 };
+        meet(Milestone::Loaded, for_others)?;
         let error = first_reading.clock_error(self.runtime.block_on(machines.read_clock())?);
         header.clock_error_us = Some(CLOCK_ERROR_US_UNKNOWN.min(error.as_micros() as u64 + 1));
         sink.header(&header)?;
         self.read_finals(written, sink)?;
-        self.runtime.block_on(machines.part(10 * RECOVERY_PATIENCE));
+        self.runtime.block_on(machines.part(for_others));
         Ok(summary)
+    }
+
+    /// How long the hosts get to recover after the load.
+    fn patience(&self) -> Duration {
+        self.options.give_up_at.map_or(RECOVERY_PATIENCE, |_| LAST_PATIENCE)
     }
 
     /// Runs the transactions and the faults, until all have ended.
@@ -168,13 +180,15 @@ impl Driver<'_> {
     ) -> Result<(Summary, Written)> {
         let Self { stage, options, .. } = *self;
         let (feeder, workers) = worker::connect(&stage.sockets, self.threads(&trace.header))?;
-        let clock = match options.start_at {
+        let cue = options.start_on_cue.then(wait_for_cue).transpose()?;
+        let clock = match options.start_at.or(cue) {
             Some(seconds) => reading.clock_from(Duration::from_secs(seconds))?,
             None => Clock { zero: Instant::now() + HEAD_START },
         };
         let faults = trace.faults.iter().map(|line| line.fault.clone());
         let faults = (!options.owners_only).then(|| faults.collect());
-        let run = &Arc::new(Run::new(clock, trace.header.hosts, faults));
+        let run = Run::new(clock, trace.header.hosts, faults).giving_up_at(options.give_up_at);
+        let run = &Arc::new(run);
         let (report, attempts) = mpsc::sync_channel(UNRECORDED_MAX);
         let loads_ended = vec![OnceLock::new(); workers.len()];
         let mut recorder = Recorder::default();
@@ -248,11 +262,19 @@ impl Driver<'_> {
     fn read_finals(&self, mut written: Written, sink: &mut impl Sink) -> Result<()> {
         let absent = self.stage.absent()?;
         written.retain(|(host, _), _| !absent.contains(host));
-        let quiet = self.stage.wait_until_quiet(RECOVERY_PATIENCE);
+        let quiet = self.stage.wait_until_quiet(self.patience());
         // A cluster that has stalled is still asked, briefly, since it must never answer wrongly.
         let patience = if quiet.is_ok() { RECOVERY_PATIENCE / 3 } else { Duration::from_secs(1) };
         quiet.and(self.runtime.block_on(finals::read(written, &self.stage.sockets, patience, sink)))
     }
+}
+
+/// Returns the start time.
+fn wait_for_cue() -> Result<u64> {
+    println!("ready");
+    let line =
+        std::io::stdin().lines().next().context("the input ended without a start time")??;
+    line.trim().parse().with_context(|| format!("{line:?} is not a time in seconds since 1970"))
 }
 
 /// Until the load ends, looks out for processes that die.

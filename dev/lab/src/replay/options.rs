@@ -55,6 +55,12 @@ pub struct Options {
     /// When the run begins, in seconds since 1970; the same on every machine
     #[arg(long, value_name = "SECONDS", help_heading = SEVERAL)]
     pub start_at: Option<u64>,
+    /// Print "ready" once all machines are, and only then read that time from standard input
+    #[arg(long, requires = "share", conflicts_with = "start_at", help_heading = SEVERAL)]
+    pub start_on_cue: bool,
+    /// So long into the run, stop retrying, and wait only briefly for hosts to recover. This ends a jam
+    #[arg(long, value_name = "SECONDS", help_heading = SEVERAL)]
+    pub give_up_at: Option<u32>,
     /// Run only the share's daemons and services, for ever, and let anybody use them over TCP at each
     /// host's port plus 1000. Run it again to restart them from their disks
     #[arg(long, requires = "cluster", help_heading = SEVERAL)]

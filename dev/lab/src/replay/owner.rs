@@ -53,7 +53,7 @@ impl<'a> Owner<'a> {
             let (decided, reason) = (attempt.decided(), attempt.reason);
             self.worker.record(attempt);
             let aborted = matches!(decided, Some((Outcome::Aborted, _)));
-            let last = try_index == self.transaction.retries || self.worker.run.is_stopped();
+            let last = try_index == self.transaction.retries || self.worker.run.has_given_up();
             if !aborted || last || reason == Some(Reason::Requested) {
                 return;
             }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Error, Result};
 
-use super::RECOVERY_PATIENCE;
+use super::{LAST_PATIENCE, RECOVERY_PATIENCE};
 use crate::history::{Fault, FaultKind};
 
 /// A thread that waits looks this often whether it still should.
@@ -37,6 +37,8 @@ pub struct Run {
     /// Set once every transaction has ended or outlasted its deadline.
     pub load_ended: OnceLock<()>,
     pub healed_at: OnceLock<Instant>,
+    /// From then on no transaction is tried again.
+    pub gives_up_at: Option<Instant>,
     /// The trace's faults, or `None` if the hosts are broken from outside.
     faults: Option<Vec<Fault>>,
     stopped: OnceLock<Mutex<Option<Error>>>,
@@ -45,7 +47,17 @@ pub struct Run {
 impl Run {
     pub fn new(clock: Clock, hosts: u16, faults: Option<Vec<Fault>>) -> Self {
         let (load_ended, healed_at, stopped) = Default::default();
-        Self { clock, hosts, load_ended, healed_at, faults, stopped }
+        Self { clock, hosts, load_ended, healed_at, gives_up_at: None, faults, stopped }
+    }
+
+    pub fn giving_up_at(self, seconds: Option<u32>) -> Self {
+        let gives_up_at = seconds.map(|it| self.clock.zero + Duration::from_secs(it.into()));
+        Self { gives_up_at, ..self }
+    }
+
+    /// Whether a try that is aborted now is the last.
+    pub fn has_given_up(&self) -> bool {
+        self.is_stopped() || self.gives_up_at.is_some_and(|at| at <= Instant::now())
     }
 
     /// Whether a fault may have stopped this host's real owners too.
@@ -77,7 +89,10 @@ impl Run {
     /// first asked for.
     pub fn is_past_hope(&self, asked_at: Instant) -> bool {
         let is_long_ago = |&healed_at| asked_at.max(healed_at).elapsed() > RECOVERY_PATIENCE;
-        self.is_stopped() || self.healed_at.get().is_some_and(is_long_ago)
+        let has_run_out = |at: Instant| asked_at.max(at).elapsed() > LAST_PATIENCE;
+        self.is_stopped()
+            || self.healed_at.get().is_some_and(is_long_ago)
+            || self.gives_up_at.is_some_and(has_run_out)
     }
 
     /// False if the run was stopped first.
@@ -112,5 +127,15 @@ mod tests {
         run.healed_at.set(long_ago).unwrap();
         assert!(!run.is_past_hope(now));
         assert!(run.is_past_hope(long_ago));
+    }
+
+    #[test]
+    fn a_run_that_has_given_up_still_waits_a_little_for_an_outcome() {
+        let zero = Instant::now() - 2 * LAST_PATIENCE;
+        let run = |seconds| Run::new(Clock { zero }, 1, None).giving_up_at(seconds);
+        assert!(!run(None).has_given_up() && !run(Some(3600)).has_given_up());
+        assert!(run(Some(1)).has_given_up());
+        assert!(!run(Some(1)).is_past_hope(Instant::now()));
+        assert!(run(Some(1)).is_past_hope(zero));
     }
 }
