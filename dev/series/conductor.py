@@ -182,8 +182,7 @@ class Conductor:
         handed_in = [self.board.wait_for(f"{name}.history.{it}", 0) for it in self.cast.recorders]
         histories, is_clean = [it for it in handed_in if it], False
         if len(histories) < len(handed_in):
-            row.notes.append(f"{len(handed_in) - len(histories)} histories are missing")
-            row.error = row.error or row.notes.pop()
+            row.error += f" {len(handed_in) - len(histories)} histories are missing"
         else:
             merge = ["nice", self.args.lab, "merge", "--json", "--report", f"{out}/{name}.html"]
             merge += [f"--fault={it}" for it in row.outages]

@@ -1,5 +1,6 @@
 """What every machine does in each run."""
 
+import atexit
 import json
 import os
 import shutil
@@ -26,6 +27,13 @@ LOG_BYTES_MAX = 20_000
 PROFILE_S = 5
 
 Process = subprocess.Popen[bytes]
+
+
+def last_events(log: Path) -> str:
+    """The history has the aborts, which would crowd out all else."""
+    lines = log.read_text(errors="replace").splitlines(keepends=True)
+    events = (it for it in lines if "aborted txn=" not in it and "were left out" not in it)
+    return "".join(events)[-LOG_BYTES_MAX:]
 
 
 class Machine:
@@ -125,7 +133,7 @@ class Machine:
         else:
             self.board.get(f"{run.name}.recorded")
         logs = sorted(cluster.glob("*/daemon.out"))
-        self.result["logs"] = [it.read_text(errors="replace")[-LOG_BYTES_MAX:] for it in logs]
+        self.result["logs"] = [last_events(it) for it in logs]
         self.board.put(f"{run.name}.result.{args.index}", self.result | meter.result)
         if hosts:
             self.board.get(f"{run.name}.over")
@@ -163,8 +171,13 @@ class Machine:
             return owners, self.meet(run, "ready")
         command = [*command, "--start-on-cue", "--give-up-at", run.length + self.args.drain]
         owners = self.start(run, "load", command)
+        failure = in_background(self.board.get, f"{run.name}.failure")
         while not self.output("load").read_text() and owners.poll() is None:
+            if not failure.is_alive():
+                owners.kill()
             time.sleep(0.05)
+        if owners.poll() is not None:
+            self.report_failure(run, "did not start")
         self.note("ready")
         start = self.meet(run, "ready")
         if owners.stdin and owners.poll() is None:
@@ -190,13 +203,15 @@ class Machine:
     def start(self, run: Run, name: str, command: list[object]) -> Process:
         environment = run.build.environment if run.build else dict(os.environ)
         with self.output(name).open("w") as output, self.log(run, name).open("a") as log:
-            return subprocess.Popen(
+            process = subprocess.Popen(
                 [str(it) for it in command],
                 stdin=subprocess.PIPE,
                 stdout=output,
                 stderr=log,
                 env=environment | {"RUNTIME_DIRECTORY": str(self.markers)},
             )
+        atexit.register(process.kill)
+        return process
 
     def output(self, name: str) -> Path:
         return self.directory / f"{name}.json"
@@ -219,8 +234,10 @@ class Machine:
         self.note("ended")
         if (code := process.poll()) != 0:
             process.kill()
-            last_words = " ".join(self.log(run, "load").read_text().splitlines()[-2:])[:500]
-            what = "failed" if code else "did not end"
-            self.result["error"] = f"machine {self.args.index} {what}: {last_words}"
-            self.board.put(f"{run.name}.failure", self.result["error"])
+            self.report_failure(run, "failed" if code else "did not end")
         return code == 0
+
+    def report_failure(self, run: Run, what: str) -> None:
+        last_words = " ".join(self.log(run, "load").read_text().splitlines()[-4:])[-500:]
+        self.result["error"] = f"machine {self.args.index} {what}: {last_words}"
+        self.board.put(f"{run.name}.failure", self.result["error"])

@@ -107,6 +107,10 @@ class Row:
             return
         if doubts := report["verdict"]["doubts"]:
             yield f"not judged: {doubts}"
+        if (cool := report.get("cool_latency", {})).get("count"):
+            yield f"on cool keys: {three_times(cool)}"
+        if (locks := report.get("stranded_locks", {})).get("count"):
+            yield f"{locks['count']} stranded locks were free after {three_times(locks)}"
         if convoys := report["convoys"]:
             yield "{waits} waits stood throughout and {aborted} aborted".format(**convoys)
             cycles = "cycles: {victims} victims, {without_victim} without".format(**convoys)
@@ -131,6 +135,14 @@ def percentiles(waits: list[float]) -> dict[str, Any]:
     return figures | {"count": len(waits), "lost": waits.count(math.inf)}
 
 
+def tabulate_phases(run: Run, breakdown: Json) -> str:
+    lines = [[f"{run.name}, ms", "typical", "slowest 1%", "median host", "90%", "last"]]
+    for it in breakdown["phases"]:
+        times = it["typical_us"], it["slowest_us"], *it["by_host_us"]
+        lines.append([it["name"], *map(milliseconds, times)])
+    return f"{align(lines)}\nwhy the slowest were slow: {breakdown['causes']}"
+
+
 def tabulate(rows: list[Row]) -> str:
     cells = [row.cells(rows) for row in rows]
     parts = [align([TITLES] + [[it.get(title, "") for title in TITLES] for it in cells])]
@@ -138,4 +150,6 @@ def tabulate(rows: list[Row]) -> str:
     for row in rows:
         if row.metered:
             parts += ["", spending.tabulate(row.run, row.start, row.metered)]
+        if breakdown := row.report.get("breakdown"):
+            parts += ["", tabulate_phases(row.run, breakdown)]
     return "\n".join(parts)
