@@ -24,7 +24,7 @@ from options import Build, Run
 from table import Row, tabulate
 
 # From the word to begin, for it to reach every machine. The bare pattern starts up in that time.
-CUE_S, BARE_CUE_S = 1, 2
+CUE_S, BARE_CUE_S, CUE_S_EACH = 1.5, 2.5, 0.004
 # A machine's processes do not all stop at the moment of its last heartbeat.
 OUTAGE_MARGIN_S = 0.1
 # A shorter silence is a stall, which no fault excuses.
@@ -104,17 +104,20 @@ class Conductor:
         ):
             raise TimeoutError(f"some machines are not {phase}")
 
+    def cue(self, seconds: float) -> int:
+        return math.ceil(time.time() + seconds + CUE_S_EACH * len(self.cast.everybody))
+
     def perform(self, run: Run) -> Row:
         args, board = self.args, self.board
         everybody = self.cast.everybody if run.build else self.cast.players
         recorders = list(self.cast.recorders) if run.build else everybody
         # The machines may still be busy with another series.
         self.meet(run, "lined-up", everybody, CHORE_S if self.rows else 3600)
-        start = math.ceil(time.time() + ((args.start_up or 0) if run.build else BARE_CUE_S))
+        start = self.cue((args.start_up or 0) if run.build else BARE_CUE_S)
         board.put(f"{run.name}.lined-up", start)
         if run.build:
             self.meet(run, "ready", recorders, 2 * CHORE_S)
-            start = start if args.start_up else math.ceil(time.time() + CUE_S)
+            start = start if args.start_up else self.cue(CUE_S)
             board.put(f"{run.name}.ready", start)
         say(f"{run.name} begins at {start}")
         deadline = start + run.length + args.drain + ENDING_S + CHORE_S / 4
@@ -138,7 +141,8 @@ class Conductor:
         for host in range(cast.hosts):
             config = cluster / f"host-{host}/amalgam.toml"
             text = config.read_text().replace("[settings]\n", f"[settings]\n{build.settings}")
-            config.write_text(f'metrics = "{metrics_address(host)}"\n{text}')
+            machine = args.machines[cast.players[host // args.hosts_each]]
+            config.write_text(f'metrics = "{metrics_address(machine, host)}"\n{text}')
 
         def pack(machine: int) -> None:
             names = ["cluster.toml", "authority.pem"]
@@ -176,6 +180,7 @@ class Conductor:
         cells = [f"{title} {it}" for title, it in row.cells(self.rows).items() if it]
         say("; ".join(cells + row.problems()))
         (out / "table.txt").write_text(tabulate(self.rows) + "\n")
+        (out / f"{row.run.name}.txt").write_text(row.details())
 
     def check(self, row: Row) -> None:
         name, out = row.run.name, self.args.out

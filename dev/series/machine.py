@@ -14,7 +14,7 @@ import survey
 from board import Board
 from cast import Cast
 from chores import Json, in_background, sleep_until
-from meters import Meter, scrape
+from meters import Meter, metrics_address, scrape
 from options import Build, Run
 
 # The first machine hears at most so many heartbeats a second, and none more often than this.
@@ -75,6 +75,10 @@ class Machine:
             line.sendto(str(args.index).encode(), address)
             time.sleep(max(HEARTBEAT_S, len(args.cut + args.power_loss) / HEARTBEATS_MAX))
 
+    def hosts(self) -> list[str]:
+        name = self.args.machines[self.args.index]
+        return [metrics_address(name, it) for it in self.cast.hosts_of(self.args.index)]
+
     def note(self, phase: str) -> None:
         self.result["times"][phase] = time.time()
 
@@ -102,7 +106,7 @@ class Machine:
         command = [args.lab, "bare", *self.size(run), "--start-at", start, "--latencies", latencies]
         command += ["--machines", ",".join(args.machines[it] for it in players)]
         command += ["--machine", players.index(args.index), "--data", self.directory]
-        meter = Meter(self.cast.hosts_of(args.index), start + run.warm_up, run.seconds)
+        meter = Meter(self.hosts(), start + run.warm_up, run.seconds)
         if self.watch(run, self.start(run, "load", command), start):
             self.result["latencies"] = json.loads(latencies.read_text())
         self.board.put(f"{run.name}.result.{args.index}", self.result | meter.result)
@@ -125,7 +129,7 @@ class Machine:
             owners, start = self.start_owners(run, command, start)
         else:
             start = self.board.get(f"{run.name}.ready")
-        meter = Meter(cast.hosts_of(args.index), start + run.warm_up, run.seconds)
+        meter = Meter(self.hosts(), start + run.warm_up, run.seconds)
         if args.index in args.profile:
             in_background(self.profile, run, start)
         if owners:
@@ -158,7 +162,7 @@ class Machine:
 
     def wait_until_open(self, hosts: Process) -> None:
         deadline = time.time() + ENDING_S
-        for host in self.cast.hosts_of(self.args.index):
+        for host in self.hosts():
             while not (now := scrape(host)).get("open") or now["servers"] < self.args.services:
                 if time.time() > deadline or hosts.poll() is not None:
                     return

@@ -1,6 +1,7 @@
 """What a machine has used during the timed seconds of a run."""
 
 import re
+import socket
 import subprocess
 import time
 import urllib.request
@@ -19,8 +20,8 @@ ROLES = {"daemon": "daemon", "cells": "services", "bench": "owners", "bare": "ow
 CPU_COLUMNS = ["user", "nice", "system", "idle", "io_wait", "irq", "soft_irq", "stolen"]
 
 
-def metrics_address(host: int) -> str:
-    return f"127.0.0.1:{11000 + host}"
+def metrics_address(machine: str, host: int) -> str:
+    return f"{socket.gethostbyname(machine)}:{11000 + host}"
 
 
 def read_cpu() -> Readings:
@@ -90,10 +91,10 @@ def read_links(hosts_each: int) -> Readings:
     return readings
 
 
-def scrape(host: int) -> Readings:
+def scrape(address: str) -> Readings:
     """A daemon's metrics, without those of single services. Empty if it does not answer."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with suppress(OSError), opener.open(f"http://{metrics_address(host)}/metrics", None, 3) as page:
+    with suppress(OSError), opener.open(f"http://{address}/metrics", None, 3) as page:
         lines = re.findall(r"^amalgam_(\S+) (\S+)$", page.read().decode(), re.MULTILINE)
         return {name: float(value) for name, value in lines if "server=" not in name}
     return {}
@@ -118,9 +119,10 @@ def since(before: Mapping[str, float], after: Mapping[str, float]) -> Readings:
 
 
 class Meter:
-    """Reads everything at both ends of the timed seconds, and what is cheap in each of them."""
+    """Reads everything at both ends of the timed seconds, and what is cheap in each of them.
+    The hosts are given by the addresses of their metrics."""
 
-    def __init__(self, hosts: range, timed_from: float, seconds: int) -> None:
+    def __init__(self, hosts: list[str], timed_from: float, seconds: int) -> None:
         # A little early, since the owners' threads end with the load and take their counts along.
         self.hosts, self.timed_from, self.seconds = hosts, timed_from - 0.2, seconds
         self.result: Json = {}

@@ -92,6 +92,14 @@ class Row:
             cells["stolen, worst"] = f"{sum(stolen) / len(stolen):.0f}%, {max(stolen):.0f}%"
         return cells
 
+    def details(self) -> str:
+        """Where the machines' time went, and the transactions'."""
+        parts = [spending.tabulate(self.run, self.start, self.metered)] if self.metered else []
+        if breakdown := self.report.get("breakdown"):
+            parts += [tabulate_phases(self.run, breakdown)]
+            parts += [f"on cool keys: {three_times(self.report['cool_latency'])}"]
+        return "\n\n".join(parts) + "\n"
+
     def remarks(self) -> Iterator[str]:
         yield from self.problems() + self.notes
         if back := [it["times"] for it in self.results if "came_back" in it]:
@@ -107,8 +115,6 @@ class Row:
             return
         if doubts := report["verdict"]["doubts"]:
             yield f"not judged: {doubts}"
-        if (cool := report.get("cool_latency", {})).get("count"):
-            yield f"on cool keys: {three_times(cool)}"
         if (locks := report.get("stranded_locks", {})).get("count"):
             yield f"{locks['count']} stranded locks were free after {three_times(locks)}"
         if convoys := report["convoys"]:
@@ -147,9 +153,4 @@ def tabulate(rows: list[Row]) -> str:
     cells = [row.cells(rows) for row in rows]
     parts = [align([TITLES] + [[it.get(title, "") for title in TITLES] for it in cells])]
     parts += [f"{row.run.name}: {it}" for row in rows for it in row.remarks()]
-    for row in rows:
-        if row.metered:
-            parts += ["", spending.tabulate(row.run, row.start, row.metered)]
-        if breakdown := row.report.get("breakdown"):
-            parts += ["", tabulate_phases(row.run, breakdown)]
     return "\n".join(parts)
