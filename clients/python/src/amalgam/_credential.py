@@ -37,6 +37,7 @@ def _fields(identity: txn_pb2.Identity) -> Fields:
 class Credited:
     """The part of a caller that says for whom its handler works. An owner's says nothing."""
 
+    __slots__ = ()
     _credential: Credential = None, None, False
 
     @property
