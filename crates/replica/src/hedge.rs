@@ -23,6 +23,11 @@ impl Hedge {
         DELAY_MIN.max(self.mean + (4 * self.deviation).max(self.mean / 8))
     }
 
+    /// What the quicker answers take. Zero until some have been timed.
+    pub fn quick_answer(&self) -> Duration {
+        self.mean.saturating_sub(self.deviation)
+    }
+
     /// One stall must not teach it to sit through the next, so it grows only step by step.
     pub fn note(&mut self, took: Duration) {
         let took = took.min(self.delay());

@@ -79,6 +79,11 @@ impl TxnLog<'_> {
         self.replicas.send_proofs();
     }
 
+    /// Whether any of those has yet to leave.
+    pub fn has_unsent_proofs(&self) -> bool {
+        self.replicas.has_unsent_proofs()
+    }
+
     /// It grows with each request for a proof, a force or a confirmation.
     pub fn last_ticket(&self) -> Ticket {
         self.replicas.last_ticket()

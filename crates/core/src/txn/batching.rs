@@ -4,6 +4,10 @@
 //! each other closely. Their caller most likely waits for all of them, so the first waits a moment for the others,
 //! and all share one entry. At the root, the records of its calls wait for its local replies in the same way.
 //!
+//! Nor does anybody wait for the root's records while its calls to other hosts are under way. A return takes one and a
+//! half round trips with its proof, besides the server's time, and the root's own proof only one. So those records wait
+//! for up to two thirds of a round trip, and on a busy host most of them share an entry that had to leave anyway.
+//!
 //! While its links are [paced](crate::peers), a host's guardians tell only itself that they have an entry, and not each
 //! caller. It sends the returns once they are proved. That takes half a round trip more, and saves three packets of each.
 //!
@@ -22,32 +26,42 @@ const PACES_MAX: u32 = 4;
 
 const CONTENDED: Marks = Marks::WAITED.union(Marks::BLOCKER).union(Marks::RETRY);
 
+/// A root's records wait no longer than this. A host that has no other entry meanwhile has packets to spare.
+const SLACK_MAX: Duration = Duration::from_millis(2);
+
 #[derive(Default)]
 pub(super) struct Batching {
-    /// The transactions that have such records in the batch that is being gathered.
-    txns: Vec<TxnId>,
+    /// The transactions that have such records in the batch that is being gathered, and since when.
+    txns: Vec<(TxnId, Time)>,
     send_at: Option<Time>,
 }
 
 impl Batching {
-    pub fn note_record(&mut self, txn: TxnId) {
-        if self.txns.last() != Some(&txn) {
-            self.txns.push(txn);
+    pub fn note_record(&mut self, now: Time, txn: TxnId) {
+        if self.txns.last().is_none_or(|&(last, _)| last != txn) {
+            self.txns.push((txn, now));
         }
     }
 
-    pub fn flush(&mut self, cx: &mut TxnContext, table: &Table) {
+    /// `round_trip` is about the least that this host's own proofs take.
+    pub fn flush(&mut self, cx: &mut TxnContext, table: &Table, round_trip: Duration) {
         if self.txns.is_empty() {
             return;
         }
         let wait: Duration = cx.config.force_pace * PACES_MAX;
-        let is_due = *self.send_at.get_or_insert(cx.now + wait) <= cx.now;
-        let expects_reply =
-            |&txn: &TxnId| table.get(txn).is_some_and(|it| it.expects_reply(cx.now, wait));
-        if is_due || !self.txns.iter().all(expects_reply) {
+        // A timer costs more than so short a wait could save.
+        let slack = Some(SLACK_MAX.min(round_trip * 2 / 3)).filter(|&it| it > cx.config.force_pace);
+        let send_at = |&(txn, since): &(TxnId, Time)| {
+            let branch = table.get(txn)?;
+            let for_replies = branch.expects_reply(cx.now, wait).then(|| since + wait);
+            for_replies.max(slack.and_then(|slack| Some(branch.awaits_peers_since()? + slack)))
+        };
+        let is_gathering = cx.log.has_unsent_proofs();
+        self.send_at = self.txns.iter().map(send_at).min().flatten();
+        self.send_at.take_if(|at| *at <= cx.now || !is_gathering);
+        if self.send_at.is_none() {
             cx.log.send_proofs();
             self.txns.clear();
-            self.send_at = None;
         }
     }
 

@@ -226,7 +226,7 @@ impl Manager {
             cx.log.pledge(checksum);
         }
         self.shared.proofs.send(cx, from, refusal.into(), basis);
-        self.batching.note_record(call.txn);
+        self.batching.note_record(cx.now, call.txn);
     }
 
     /// Finds the branch that a peer's call belongs to, or makes it.

@@ -214,7 +214,7 @@ impl Manager {
         self.release_calls(cx);
         self.shared.proofs.flush(cx);
         self.advance_branches(cx);
-        self.batching.flush(cx, &self.table);
+        self.batching.flush(cx, &self.table, self.shared.proofs.quick_round_trip());
         if cx.peers.has_checks() {
             self.add_questions(cx);
         }
@@ -303,7 +303,7 @@ impl Manager {
             self.shared.early.note_progress(txn, branch.progress());
         }
         if self.shared.proofs.take_asked() {
-            self.batching.note_record(txn);
+            self.batching.note_record(cx.now, txn);
         }
         let (orphan, broken_link) = (branch.chain.take_orphan(), branch.chain.take_broken_link());
         if branch.end().is_some() {

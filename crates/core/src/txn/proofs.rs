@@ -251,6 +251,11 @@ impl Proofs {
         self.took.take()
     }
 
+    /// What the quicker of this host's own proofs take.
+    pub fn quick_round_trip(&self) -> Duration {
+        self.hedge.quick_answer()
+    }
+
     /// When the round trip began that is being timed.
     pub fn timed_since(&self) -> Option<Time> {
         self.timed.map(|(_, since)| since)

@@ -90,6 +90,11 @@ impl Replicas {
         self.writer.send_proofs();
     }
 
+    /// Whether the batch that is being gathered has a record that waits for a proof.
+    pub fn has_unsent_proofs(&self) -> bool {
+        self.writer.has_unsent_proofs()
+    }
+
     /// The ticket of the latest proof, force or confirmation that was asked for.
     pub fn last_ticket(&self) -> Ticket {
         self.writer.last_ticket()

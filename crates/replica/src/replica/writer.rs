@@ -189,6 +189,10 @@ impl Writer {
         self.are_proofs_due = true;
     }
 
+    pub fn has_unsent_proofs(&self) -> bool {
+        !self.listeners.is_empty()
+    }
+
     /// The term in which the ward is open.
     pub fn open_term(&self) -> Option<u64> {
         self.open

@@ -193,6 +193,12 @@ impl Branch {
         !self.deliveries.are_proving() && self.calls.expect_reply(now, within)
     }
 
+    /// At a root whose proofs only its replies wait for: since when those have also waited for other hosts' returns.
+    pub fn awaits_peers_since(&self) -> Option<Time> {
+        let is_working = self.is_root() && matches!(self.state, State::Working) && !self.is_late();
+        self.calls.await_peers_since().filter(|_| is_working && !self.deliveries.are_proving())
+    }
+
     /// Notes a call as outstanding, and gives it a stamp. None if the call has failed instead.
     pub fn track(
         &mut self,

@@ -336,6 +336,13 @@ impl Calls {
         })
     }
 
+    /// When the oldest call to another host was made, unless a return has come. Only the oldest calls are looked at.
+    pub fn await_peers_since(&self) -> Option<Time> {
+        let oldest = || self.by_sequence.values().take(8);
+        let first = oldest().find(|it| matches!(it.callee, Callee::Peer(_)))?;
+        (!oldest().any(|it| it.is_returning)).then_some(first.since)
+    }
+
     pub fn is_calling(&self, server: ServerId) -> bool {
         self.has(Key::ToServer(server))
     }
