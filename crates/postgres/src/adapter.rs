@@ -34,6 +34,7 @@ use crate::{
     restore_points::RestorePoints,
     restores::Restores,
     timelines::Timelines,
+    upgrades::Losers,
     watch::{Watch, blockers_of},
 };
 
@@ -165,6 +166,7 @@ pub struct Postgres {
     pub(crate) adapter: Arc<Adapter>,
     handler: Handler,
     serials: AtomicU64,
+    losers: Losers,
     restore_points: RestorePoints,
     _tasks: [Task; 2],
 }
@@ -181,13 +183,18 @@ impl Postgres {
             adapter,
             handler,
             serials: AtomicU64::new(0),
+            losers: Losers::default(),
             restore_points: RestorePoints::default(),
             _tasks,
         }
     }
 
     fn join(&self, txn: &Caller) -> Arc<Part> {
-        let new = || Arc::new(Part::new(txn.clone(), self.serials.fetch_add(1, Relaxed)));
+        let new = || {
+            let part = Part::new(txn.clone(), self.serials.fetch_add(1, Relaxed));
+            self.losers.warn(txn, &part.upgrades);
+            Arc::new(part)
+        };
         lock(&self.adapter.parts).entry(txn.id()).or_insert_with(new).clone()
     }
 }
@@ -284,6 +291,9 @@ impl Server for Postgres {
         self.adapter.promises.end_inherited(txn, committed);
         let part = lock(&self.adapter.parts).remove(&txn);
         if let Some(part) = part {
+            if !committed {
+                self.losers.note(&part.txn, &part.upgrades);
+            }
             // If this was a victim, its seat must go to the member of its cycle that waits for one.
             self.adapter.pool.prefer(&self.adapter.watch.waits().suspects());
             part.end(&self.adapter, committed).await;

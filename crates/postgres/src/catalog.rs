@@ -6,7 +6,7 @@ use tokio_postgres::types::Type;
 use crate::{
     connection::{Connection, Trouble},
     declared::read_by_tree,
-    shape::{OnConflict, Shape, Verb},
+    shape::{OnConflict, Shape, Verb, quote},
     values::{Class, literal},
 };
 
@@ -41,7 +41,7 @@ const TREES: &str = "concat(
 
 /// A column has no type here if equal values may differ in spelling, or if a statement does not show its value.
 /// An index that is still being built counts for `is_in_key`, and is no key yet. Nor is one that tells
-/// values apart which `=` does not, by a collation or operators of its own.
+/// values apart which `=` does not, by a collation or operators of its own. Methods 403 and 405 are B-tree and hash.
 const COLUMNS_AND_KEYS: &str = "
     LATERAL (SELECT array_agg(attname::text ORDER BY attnum) AS names,
                     array_agg(CASE WHEN attgenerated = '' AND (attcollation = 0 OR (
@@ -51,7 +51,11 @@ const COLUMNS_AND_KEYS: &str = "
                         ORDER BY attnum) AS kinds,
                     array_agg(attnum ORDER BY attnum) AS numbers,
                     array_agg(EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisunique
-                        AND attnum = ANY(indkey)) ORDER BY attnum) AS is_in_key
+                        AND attnum = ANY(indkey)) ORDER BY attnum) AS is_in_key,
+                    array_agg((SELECT max(CASE WHEN NOT indisvalid OR indpred IS NOT NULL OR relam NOT IN (403, 405)
+                                               THEN 0 WHEN attnum = indkey[0] THEN 2 ELSE 1 END)
+                        FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+                        WHERE indrelid = t.oid AND attnum = ANY(indkey)) ORDER BY attnum) AS indexed
              FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped) AS columns,
     LATERAL (SELECT ARRAY(
         SELECT array_to_string((indkey::int2[])[0:indnkeyatts - 1], ' ') FROM pg_index
@@ -80,12 +84,14 @@ pub struct Table {
     /// The unique keys, each as places in `columns`.
     pub keys: Vec<Vec<usize>>,
     pub triggers: Triggers,
-    /// The statement calls an aggregate, so it cannot lock its rows by itself.
+    /// The statement calls an aggregate or makes groups, so it cannot lock its rows by itself.
     pub is_aggregated: bool,
     /// It has a check that can be left for the end of the transaction.
     pub can_defer: bool,
     /// The role may take the statement's lock on the table by `LOCK`, which a right to some columns does not allow.
     pub can_lock: bool,
+    /// The role may read its rows' addresses, and lock them.
+    pub can_lock_sets: bool,
     /// All this could change with a function, a cast or a domain that the statement does not name.
     pub rests_on_code: bool,
     /// The statement names a function of the user's.
@@ -99,6 +105,18 @@ pub struct Column {
     pub kind: u32,
     pub class: Option<Class>,
     pub is_in_key: bool,
+    pub indexed: Indexed,
+}
+
+/// The best place that a column has in any index.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Indexed {
+    No,
+    /// Its writers claim their values, but readers may not rely on that yet. PostgreSQL calls an index valid only
+    /// once all who began to write without knowing of it have ended. One that is partial stays here.
+    ForWriters,
+    Later,
+    First,
 }
 
 /// The triggers and cascades that the statement may run, which can read anything.
@@ -116,6 +134,11 @@ impl Table {
         self.columns.iter().position(|it| it.name == column)
     }
 
+    /// A column in SQL, as text that [`Value::marked`](crate::values::Value::marked) can tell from a null.
+    pub fn marked(&self, place: usize) -> String {
+        format!("'=' OPERATOR(pg_catalog.||) {}::pg_catalog.text", quote(&self.columns[place].name))
+    }
+
     pub async fn of(shape: &Shape, connection: &Connection) -> Result<Option<Self>, Trouble> {
         let rows = connection.query(&question(shape), &[]).await?;
         let Some(row) = rows.first() else { return Ok(None) };
@@ -130,8 +153,12 @@ impl Table {
         }
         let (types, numbers): (Vec<u32>, Vec<i16>) = (row.get("types"), row.get("numbers"));
         let columns = names.into_iter().zip(types).zip(row.get::<_, Vec<bool>>("is_in_key"));
+        let columns = columns.zip(row.get::<_, Vec<Option<i32>>>("indexed"));
         let columns = columns.zip(row.get::<_, Vec<u32>>("kinds")).map(
-            |(((name, plain), is_in_key), kind)| Column {
+            |((((name, plain), is_in_key), rank), kind)| Column {
+                indexed: rank.map_or(Indexed::No, |it| {
+                    [Indexed::ForWriters, Indexed::Later, Indexed::First][it as usize]
+                }),
                 name,
                 kind,
                 class: Type::from_oid(plain).as_ref().and_then(Class::of),
@@ -158,6 +185,7 @@ impl Table {
             is_aggregated: row.get("is_aggregated"),
             can_defer: row.get("can_defer"),
             can_lock: row.get("can_lock"),
+            can_lock_sets: row.get("can_lock_sets"),
             rests_on_code: row.get("rests_on_code"),
             calls_code: row.get("calls_code"),
         };
@@ -185,6 +213,7 @@ fn question(shape: &Shape) -> String {
         _ => (triggers(shape), writes_are_plain()),
     };
     let trees = if shape.verb == Verb::Select { "''" } else { TREES };
+    let is_grouped = shape.is_grouped;
     let rights = if shape.verb == Verb::Insert { "INSERT" } else { "UPDATE, DELETE" };
     format!(
         "SELECT t.oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, columns.*, keys.*,
@@ -192,7 +221,8 @@ fn question(shape: &Shape) -> String {
                  WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS root,
                 coalesce(pg_partition_root(t.oid)::oid, t.oid) AS root_id,
                 CASE WHEN relkind = 'p' OR relrowsecurity THEN false ELSE {after_the_lock} END AS after_the_lock,
-                {is_aggregated} AS is_aggregated, {trees} AS trees,
+                {is_grouped} OR {is_aggregated} AS is_aggregated, {trees} AS trees,
+                has_table_privilege(t.oid, 'SELECT') AND has_table_privilege(t.oid, 'UPDATE') AS can_lock_sets,
                 EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t.oid AND tgdeferrable) AS can_defer,
                 has_table_privilege(t.oid, '{rights}') AS can_lock, {RESTS_ON_CODE} AS rests_on_code,
                 EXISTS (SELECT FROM pg_proc WHERE proname = ANY({calls}) AND oid >= 16384) AS calls_code

@@ -3,7 +3,8 @@
 //! A statement whose key finds no row claims that key's *absence*. One that inserts a row, or changes a key, claims
 //! that *creation*. The two conflict if the new row may have that key. Where the adapter does not know a value, as
 //! with a serial column or a trigger, the creation stands for every value. Creations do not conflict with each
-//! other, since PostgreSQL's unique index sees to those.
+//! other, since PostgreSQL's unique index sees to those. The reader of a [set](crate::sets) claims the absence of any
+//! further row with its values, in the same way.
 //!
 //! Claims last until their transaction has been finished in PostgreSQL. They do not outlive the service, so
 //! statements wait for all that an earlier run has prepared.
@@ -215,6 +216,16 @@ impl Claimant<'_> {
     pub fn room(self) -> usize {
         let state = self.claims.0.borrow();
         KEYS_MAX.saturating_sub(state.held.get(&self.serial).map_or(0, |it| it.absences.len()))
+    }
+
+    /// Those that it has already need none.
+    pub fn has_room_for(self, absences: &[Claim]) -> bool {
+        let is_new = |claim: &&Claim| {
+            let state = self.claims.0.borrow();
+            state.held.get(&self.serial).is_none_or(|it| !it.absences.contains(claim))
+        };
+        let room = self.room();
+        absences.len() <= room || absences.iter().filter(is_new).count() <= room
     }
 
     pub fn has_absence_in(self, table: &str) -> bool {

@@ -15,13 +15,14 @@ use amalgam::{TxnId, locks::Mode};
 use tokio_postgres::error::SqlState;
 
 use crate::{
-    absences::{self, Absences},
-    catalog::{Table, Triggers},
+    absences::{self, Absences, Absent},
+    catalog::{Indexed, Table, Triggers},
     claims::Claim,
     connection::Trouble,
     keys::{Keys, Naming, keys_of},
     lock,
     locking::Locking,
+    lookups::Fixed,
     part::Activity,
     query::{Done, Prepared, Query},
     reach::Reach,
@@ -117,6 +118,10 @@ impl Rows {
         Some((stall.activity, stall.is_sure))
     }
 
+    pub fn is_stalled(&self, now: Activity) -> bool {
+        lock(&self.stall).as_ref().is_some_and(|it| it.activity == now)
+    }
+
     pub fn epoch(&self) -> u64 {
         self.epoch.load(Relaxed)
     }
@@ -147,15 +152,19 @@ impl Rows {
     }
 
     fn hold(&self, table: &Table, keys: &Keys, mode: Mode) {
+        self.hold_named(keys.values.iter().filter_map(|key| keys.row(table, key)), mode);
+    }
+
+    pub fn hold_named(&self, rows: impl IntoIterator<Item = String>, mode: Mode) {
         let held = &mut *lock(&self.held);
-        for row in keys.values.iter().filter_map(|key| keys.row(table, key)) {
+        for row in rows {
             held.entry(row).and_modify(|held| *held = mode.max(*held)).or_insert(mode);
         }
     }
 }
 
 fn mode(shape: &Shape) -> Mode {
-    if shape.strength == Strength::Share { Mode::Shared } else { Mode::Exclusive }
+    shape.strength.mode()
 }
 
 /// The only row that a statement locks by a key. An upsert does so if its row is there.
@@ -217,6 +226,20 @@ impl<'s> Keyed<'s> {
             && (self.shape.insert.is_some()
                 || self.table.keys.iter().any(|key| key.iter().all(is_fixed)))
     }
+
+    /// The same, or it may read only a [set](crate::sets), or it stands for one table of a join.
+    pub fn may_spare_table(&self) -> bool {
+        let Table { triggers, can_lock_sets, columns, .. } = &*self.table;
+        let mut fixed = self.shape.conditions.iter().flat_map(|it| &it.columns);
+        let leads_index = |name: &String| {
+            columns
+                .iter()
+                .any(|it| it.name == *name && it.indexed == Indexed::First && it.class.is_some())
+        };
+        self.is_plain()
+            || *triggers == Triggers::None
+                && (self.shape.is_in_join || *can_lock_sets && fixed.any(leads_index))
+    }
 }
 
 impl Locking<'_> {
@@ -231,10 +254,11 @@ impl Locking<'_> {
         let statement = self.parse(query, keyed).await?;
         let naming =
             keyed.naming(Arguments { values: query.parameters, types: Some(statement.params()) });
-        if shape.insert.as_ref().is_none_or(|it| it.on_conflict != OnConflict::Fail)
-            && shape.verb != Verb::Select
-        {
-            rows.absences.check(self.connection, Some(table)).await?;
+        match shape.insert.as_ref().map(|it| it.on_conflict) {
+            _ if shape.verb == Verb::Select => {}
+            Some(OnConflict::Fail) => {}
+            Some(OnConflict::DoUpdate) => rows.absences.check(self.connection, Some(table)).await?,
+            _ => rows.absences.check_keys(self.connection, table).await?,
         }
         self.adapter
             .restores
@@ -244,17 +268,16 @@ impl Locking<'_> {
         let named = naming.named();
         reach.add(table.root_id, named.clone());
         if let Some(keys) = named.filter(|_| mode(shape) == Mode::Shared) {
-            let mut new = Vec::from_iter(keys.values.iter().filter_map(|it| keys.row(table, it)));
-            new.retain(|row| !lock(&rows.held).contains_key(row));
-            let may_have_them = self.part.may_have_written()
-                || table.id != table.root_id
-                || lock(&rows.reach).overlaps(&reach);
-            self.let_writers_pass(&new, may_have_them).await?;
+            self.let_writers_of_keys_pass(table, &keys).await?;
         }
         // A foreign key ties a row that is deleted, or whose key changes, to rows in other tables.
-        match shape.verb == Verb::Delete || !shape.assigned.is_empty() && !creations.is_empty() {
-            true => lock(&rows.reach).add_everything(),
-            false => lock(&rows.reach).add(table.id, naming.sought()),
+        match (shape.verb, naming.sought()) {
+            _ if shape.verb == Verb::Delete || naming.may_rekey() => {
+                lock(&rows.reach).add_everything()
+            }
+            // A set adds itself.
+            (Verb::Select, None) => {}
+            (_, keys) => lock(&rows.reach).add(table.id, keys),
         }
         if self.adapter.claims.has_absences() {
             self.wait(self.claimant().wait_for(creations.clone())).await?;
@@ -283,6 +306,22 @@ impl Locking<'_> {
             may_have_deferred: table.can_defer,
             ..done
         }))
+    }
+
+    /// For a statement that is about to share the rows with these keys.
+    pub async fn let_writers_of_keys_pass(
+        &self,
+        table: &Table,
+        keys: &Keys,
+    ) -> Result<(), Trouble> {
+        let (rows, mut reach) = (&self.part.rows, Reach::default());
+        reach.add(table.root_id, Some(keys.clone()));
+        let mut new = Vec::from_iter(keys.values.iter().filter_map(|it| keys.row(table, it)));
+        new.retain(|row| !lock(&rows.held).contains_key(row));
+        let may_have_them = self.part.may_have_written()
+            || table.id != table.root_id
+            || lock(&rows.reach).overlaps(&reach);
+        self.let_writers_pass(&new, may_have_them).await
     }
 
     /// Locks the rows to which a statement that has been undone owes this error. False if keys do not name them all.
@@ -398,9 +437,16 @@ impl Locking<'_> {
     /// Runs a `SELECT`, `UPDATE` or `DELETE`. One key is likely to find its row, so that is tried first.
     async fn find(&self, run: Run<'_>, naming: Naming<'_>) -> Result<Option<Done>, Trouble> {
         let keyed = run.keyed;
-        let Some(keys) = naming.sought() else { return Ok(None) };
+        let Some(keys) = naming.sought() else { return Box::pin(self.find_set(run, naming)).await };
+        if naming.shape.verb != Verb::Select && self.part.rows.absences.has_sets_in(naming.table) {
+            match keys.are_exact() {
+                true => Box::pin(self.vet_targets(naming, &keys)).await?,
+                false => self.part.rows.absences.check(self.connection, Some(naming.table)).await?,
+            }
+        }
         let mut has_missed = false;
-        let is_tried = keys.single().is_some() && !keyed.table.is_aggregated;
+        let is_stronger = keys.are_exact() && self.strength(naming) != naming.shape.strength;
+        let is_tried = keys.single().is_some() && !keyed.table.is_aggregated && !is_stronger;
         if is_tried {
             // A miss changes nothing, so it need be undone only to make way for the table's lock.
             let is_final = keys.are_exact() && self.claimant().room() > 0;
@@ -426,26 +472,56 @@ impl Locking<'_> {
         if !has_missed {
             self.lock_rows(naming, &mut missing).await?;
         }
-        if !missing.values.is_empty() {
-            if missing.values.len() > self.claimant().room() {
-                return Ok(None);
-            }
-            self.claim_absences(
-                missing.absences(naming.table, mode(naming.shape) == Mode::Exclusive),
-                &naming.reach(),
-            )
-            .await?;
-            self.lock_rows(naming, &mut missing).await?;
+        if !self.claim_missing(naming, &mut missing).await? {
+            return Ok(None);
         }
         let done = self.send(run, true).await?;
         let found = keys.values.len() - missing.values.len();
         if done.count > found as u64 && !keyed.table.is_aggregated {
             return Err(absences::conflict());
         }
-        if !missing.values.is_empty() {
-            self.part.rows.absences.add(&keyed.table, missing, self.connection.role().await?);
+        self.keep_missing(&keyed.table, missing).await.map(|()| Some(done))
+    }
+
+    /// The same for one that names no unique key.
+    async fn find_set(&self, run: Run<'_>, naming: Naming<'_>) -> Result<Option<Done>, Trouble> {
+        let Naming { shape, table, arguments } = naming;
+        let keys = Fixed::by(&shape.conditions, table, arguments).indexed_values(table);
+        let Some(keys) = keys.filter(|_| table.can_lock_sets) else { return Ok(None) };
+        let Some(set) = self.lock_set(naming, keys).await? else { return Ok(None) };
+        let done = self.send(run, true).await?;
+        if done.count > set.size() && !table.is_aggregated {
+            return Err(absences::conflict());
         }
-        Ok(Some(done))
+        self.keep_set(&run.keyed.table, set).await.map(|()| Some(done))
+    }
+
+    /// Claims these keys, which have found no row, and leaves those that still find none. False if they are too many.
+    pub async fn claim_missing(
+        &self,
+        naming: Naming<'_>,
+        missing: &mut Keys,
+    ) -> Result<bool, Trouble> {
+        if missing.values.len() > self.claimant().room() {
+            return Ok(false);
+        }
+        if !missing.values.is_empty() {
+            let claims = missing.absences(naming.table, self.strength(naming) != Strength::Share);
+            let mut reach = Reach::default();
+            reach.add(naming.table.root_id, Some(missing.clone()));
+            self.claim_absences(claims, &reach).await?;
+            self.lock_rows(naming, missing).await?;
+        }
+        Ok(true)
+    }
+
+    /// For the keys that a statement has relied on finding no row for.
+    pub async fn keep_missing(&self, table: &Arc<Table>, keys: Keys) -> Result<(), Trouble> {
+        if !keys.values.is_empty() {
+            let role = self.connection.role().await?;
+            self.part.rows.absences.add(Absent { table: table.clone(), keys, role, members: None });
+        }
+        Ok(())
     }
 
     /// They are among these `rows`, or in the catalog.
@@ -459,11 +535,23 @@ impl Locking<'_> {
     }
 
     /// Locks the rows that have these exact keys, and leaves only the keys that found none.
-    async fn lock_rows(&self, naming: Naming<'_>, keys: &mut Keys) -> Result<(), Trouble> {
-        let Shape { strength, is_nowait, .. } = naming.shape;
-        let clause = format!("{} {}", strength.clause(), if *is_nowait { "NOWAIT" } else { "" });
-        let _wanting = self.part.rows.want(naming);
-        self.lock_rows_as(naming, keys, &clause, mode(naming.shape)).await
+    pub async fn lock_rows(&self, naming: Naming<'_>, keys: &mut Keys) -> Result<(), Trouble> {
+        let (strength, _wanting) = (self.strength(naming), self.part.rows.want(naming));
+        self.lock_rows_as(naming, keys, &Self::clause(naming, strength), strength.mode()).await
+    }
+
+    pub fn clause(naming: Naming<'_>, strength: Strength) -> String {
+        format!("{} {}", strength.clause(), if naming.shape.is_nowait { "NOWAIT" } else { "" })
+    }
+
+    /// How it locks the rows that it finds: as it asks, or [as a writer](crate::upgrades).
+    pub fn strength(&self, naming: Naming<'_>) -> Strength {
+        match naming.shape.strength {
+            Strength::Share if self.part.upgrades.is_expected(&naming.table.root) => {
+                Strength::NoKeyUpdate
+            }
+            asked => asked,
+        }
     }
 
     async fn lock_rows_as(

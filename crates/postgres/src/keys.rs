@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::{
     calls::Touched,
-    catalog::Table,
+    catalog::{Column, Indexed, Table},
     claims::Claim,
     reach::Reach,
     shape::{Choices, Condition, OnConflict, Shape, quote},
@@ -14,7 +14,7 @@ use crate::{
 /// A statement that names more locks its table.
 pub const KEYS_MAX: usize = 1024;
 
-/// Values for one unique key of a table.
+/// Values for one unique key of a table, or for the columns of a [set](crate::sets).
 #[derive(Clone)]
 pub struct Keys {
     /// As places in the table.
@@ -49,8 +49,16 @@ impl Keys {
 
     /// A query for those of these exact keys that a row has, each followed by `more`. It finds them in one order.
     pub fn query(&self, table: &Table, more: &str) -> String {
-        let names = Vec::from_iter(self.columns.iter().map(|&it| quote(&table.columns[it].name)))
-            .join(", ");
+        let (names, condition) = (self.names(table), self.condition(table));
+        format!("SELECT {names}{more} FROM {} WHERE {condition} ORDER BY {names}", table.name)
+    }
+
+    fn names(&self, table: &Table) -> String {
+        Vec::from_iter(self.columns.iter().map(|&it| quote(&table.columns[it].name))).join(", ")
+    }
+
+    /// In SQL, that a row has one of these exact keys.
+    pub fn condition(&self, table: &Table) -> String {
         let tuple = |key: &Vec<Value>| {
             let values = self.columns.iter().zip(key).map(|(&place, value)| {
                 let text = spelling(value).unwrap_or_default();
@@ -61,10 +69,7 @@ impl Keys {
             format!("({})", Vec::from_iter(values).join(", "))
         };
         let tuples = Vec::from_iter(self.values.iter().map(tuple)).join(", ");
-        format!(
-            "SELECT {names}{more} FROM {} WHERE ({names}) IN ({tuples}) ORDER BY {names}",
-            table.name
-        )
+        format!("({}) IN ({tuples})", self.names(table))
     }
 
     /// The key at the start of a row of that query.
@@ -204,14 +209,15 @@ impl<'a> Naming<'a> {
         }
     }
 
-    /// For each row of an insert, its values in the table's order. Only those of keys are worked out.
+    /// For each row of an insert, its values in the table's order. Only those in indexes are worked out.
     pub fn inserted(self) -> Vec<Vec<Value>> {
         let Some(insert) = &self.shape.insert else { return Vec::new() };
         let row = |terms: &Vec<Term>| {
             let values = self.table.columns.iter().enumerate().map(|(place, column)| {
                 let named = || insert.columns.iter().position(|it| *it == column.name);
                 let term = if insert.columns.is_empty() { Some(place) } else { named() };
-                let term = term.and_then(|it| terms.get(it)).filter(|_| column.is_in_key);
+                let term =
+                    term.and_then(|it| terms.get(it)).filter(|_| column.indexed != Indexed::No);
                 term.map_or(Value::Unknown, |it| it.value(column.class, self.arguments))
             });
             values.collect()
@@ -232,15 +238,25 @@ impl<'a> Naming<'a> {
         })
     }
 
-    /// The keys that it may give to rows that did not have them.
+    /// Whether it may give a row that is there another unique key.
+    pub fn may_rekey(self) -> bool {
+        let is_meant = |it: &Column| {
+            self.shape.assigned.iter().any(|(name, _)| *name == it.name || self.is_upsert())
+        };
+        self.table.columns.iter().any(|it| it.is_in_key && is_meant(it))
+    }
+
+    /// The keys and indexed values that it may give to rows that did not have them.
     pub fn creations(self) -> Vec<Claim> {
-        let Table { root, columns, .. } = self.table;
-        if !columns.iter().any(|it| it.is_in_key) {
+        let Table { root, columns, can_lock, .. } = self.table;
+        // Only its lock on the table keeps a new index from coming meanwhile.
+        let counts = |it: &Column| it.indexed != Indexed::No || !can_lock;
+        if !columns.iter().any(counts) {
             return Vec::new();
         }
         let assigned = self.shape.assigned.iter().filter_map(|(name, term)| {
             let column = &columns[self.table.place_of(name)?];
-            column.is_in_key.then_some((column, term))
+            counts(column).then_some((column, term))
         });
         let assigned = Vec::from_iter(assigned);
         let update = |row: Option<&Vec<Value>>| {

@@ -10,6 +10,8 @@
 //! | `locking`, `unlocked` | lock what a statement reads, in one of the two ways below, or leave it unlocked |
 //! | `lexer`, `parsed`, `shape`, `catalog`, `stamps`, `values`, `keys` | find out which keys a statement names |
 //! | `keyed`, `claims`, `absences` | lock those keys, whether or not a row has them |
+//! | `lookups`, `sets`, `joins`, `joined` | lock all rows that have given values in an index, also along a join |
+//! | `upgrades` | have a retry take a writer's lock first |
 //! | `code`, `schema` | find all the code that a statement can reach, and lock the catalog if that reads it |
 //! | `scans`, `outsiders`, `tables` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
@@ -35,12 +37,15 @@ mod dial;
 mod effects;
 mod history;
 mod janitor;
+mod joined;
+mod joins;
 mod keyed;
 mod keys;
 mod lexer;
 mod loads;
 mod locking;
 mod lookout;
+mod lookups;
 mod names;
 mod numbers;
 mod outsiders;
@@ -63,6 +68,7 @@ mod rivals;
 mod savepoints;
 mod scans;
 mod schema;
+mod sets;
 mod settings;
 mod shape;
 mod sharers;
@@ -74,6 +80,7 @@ mod tables;
 mod timelines;
 mod unjoined;
 mod unlocked;
+mod upgrades;
 mod values;
 mod watch;
 

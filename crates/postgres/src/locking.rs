@@ -1,6 +1,7 @@
 //! Runs a statement so that all that it has read stays locked, which makes two-phase locking.
 //!
-//! A statement that names its rows by unique keys locks those keys (see `keyed`), and any other locks the tables that
+//! A statement that names its rows by unique keys locks those keys (see `keyed`), and one that names them by indexed
+//! values locks those (see `sets` and `joined`). Any other locks the tables that
 //! it reads. Which those are shows only once it has run. So it runs in a savepoint, and if it read anything that
 //! was not locked beforehand it is undone, the locks are taken, and it runs again.
 //!
@@ -96,6 +97,11 @@ impl Locking<'_> {
         let is_allowed = |it: &&Shape| {
             !query.is_read_only_in(self.txn) || it.sharing_text.is_some() && !it.draws_numbers()
         };
+        if let Some(join) = parsed.join.as_ref().filter(|it| is_allowed(&&it.members[0]))
+            && let Some(done) = Box::pin(self.run_join(query, join)).await?
+        {
+            return Ok(done);
+        }
         let Some(shape) = parsed.shape.as_ref().filter(is_allowed) else {
             return self.persist(query, Way::Scanning).await;
         };
@@ -108,8 +114,9 @@ impl Locking<'_> {
         let mut explained = None;
         loop {
             let keyed = match self.open_keyed(query, shape).await? {
-                Some(keyed) if keyed.is_plain() => keyed,
+                Some(keyed) if keyed.may_spare_table() => keyed,
                 keyed => {
+                    keyed.iter().for_each(|it| self.part.upgrades.note(it));
                     return self.naming_row(query, keyed, self.persist(query, Way::Scanning)).await;
                 }
             };
@@ -168,9 +175,9 @@ impl Locking<'_> {
         Ok(Done { answer, ..Done::default() })
     }
 
-    /// Describes the statement's table. If the statement is plain, this also opens the savepoint and takes the
+    /// Describes the statement's table. If that may be spared a lock, this also opens the savepoint and takes the
     /// statement's own lock on that table, so that the description stays true.
-    async fn open_keyed<'s>(
+    pub async fn open_keyed<'s>(
         &self,
         query: Query<'_>,
         shape: &'s Shape,
@@ -181,11 +188,12 @@ impl Locking<'_> {
             let known = match &remembered {
                 Some(known) => known.clone(),
                 None => match self.describe(shape).await? {
-                    Some(keyed) if keyed.is_plain() => Known::new(shape, keyed.table),
+                    Some(keyed) if keyed.may_spare_table() => Known::new(shape, keyed.table),
                     other => return Ok(other),
                 },
             };
             let keyed = Keyed::new(shape, known.table.clone());
+            self.part.upgrades.note(&keyed);
             let mode = if shape.verb == Verb::Select { "ROW SHARE" } else { "ROW EXCLUSIVE" };
             let take = known.table.can_lock.then(|| format!("LOCK {} IN {mode} MODE", shape.table));
             let mut opening: Vec<&str> = connection.owed_begin();

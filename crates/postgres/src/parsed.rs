@@ -5,7 +5,11 @@ use std::{
     sync::{Arc, Mutex, atomic::AtomicBool},
 };
 
-use crate::{lock, shape::Shape};
+use crate::{
+    joins::Join,
+    lock,
+    shape::{Shape, Tree},
+};
 
 const TEXTS_MAX: usize = 4096;
 /// A longer text is likely to have its values in it, and not to come again.
@@ -13,6 +17,7 @@ const TEXT_BYTES_MAX: usize = 8192;
 
 pub struct Parsed {
     pub shape: Option<Shape>,
+    pub join: Option<Join>,
     /// See [`Shape::of_old_values`].
     pub old_values: Option<Shape>,
     /// The log has said that it locks a table.
@@ -27,9 +32,11 @@ impl Texts {
         if let Some(known) = lock(&self.0).get(text) {
             return known.clone();
         }
-        let shape = Shape::of(text);
+        let tree = Tree::of(text);
+        let (shape, join) =
+            (tree.as_ref().and_then(Shape::of_tree), tree.as_ref().and_then(Join::of));
         let old_values = if shape.is_none() { Shape::of_old_values(text) } else { None };
-        let parsed = Arc::new(Parsed { shape, old_values, is_reported: false.into() });
+        let parsed = Arc::new(Parsed { shape, join, old_values, is_reported: false.into() });
         let mut known = lock(&self.0);
         if known.len() >= TEXTS_MAX {
             known.clear();

@@ -38,6 +38,7 @@ use crate::{
     scans::{Cursors, Scans, Views},
     settings::{Afterwards, Applied},
     tables::Tables,
+    upgrades::Upgrades,
 };
 
 /// Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read. Row locks need no force.
@@ -54,6 +55,7 @@ pub struct Part {
     pub rows: Rows,
     /// The whole tables that the running statement has asked for, and not got yet.
     pub tables_asked: Mutex<Tables>,
+    pub upgrades: Upgrades,
     pub cursors: Mutex<Cursors>,
     pub views: Mutex<Views>,
     pub calls: Mutex<Calls>,
@@ -129,6 +131,7 @@ impl Part {
             serial,
             rows,
             tables_asked,
+            upgrades: Upgrades::default(),
             cursors,
             views,
             calls,
@@ -246,6 +249,9 @@ impl Part {
                 Action::RollBack => Box::pin(locking.roll_back()).await,
             };
             connection.note_statement();
+            if done.is_ok() {
+                self.upgrades.note_granted();
+            }
             let done = match done.map_err(|it| lock(&self.numbers).explain(it)) {
                 Err(trouble) if query.is_in_savepoint() && action != Action::RollBack => {
                     lock(&self.numbers).note_writer(number);

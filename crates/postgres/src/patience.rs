@@ -92,6 +92,11 @@ impl Locking<'_> {
         self.wait(self.adapter.catch_up(self.txn, |it| it.concerns(rows))).await?
     }
 
+    /// Whether any writer has been seen to wait for a row, and may still.
+    pub fn has_stalled_writers(&self) -> bool {
+        lock(&self.adapter.parts).values().any(|it| it.rows.is_stalled(it.activity()))
+    }
+
     /// PostgreSQL lets a new sharer of a row pass a writer that waits for it, so a reader of these rows waits here.
     /// If it `may_have_them` already by another name, the writer may be waiting for it, so it soon goes on.
     pub async fn let_writers_pass(

@@ -177,15 +177,19 @@ impl Query<'_> {
         }
     }
 
-    /// Runs it as it is.
-    pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
-        // No stamp shows whether its tables have changed, or the label that a string stands for.
+    /// The same where no stamp shows whether its tables have changed, or the label that a string stands for.
+    pub async fn parse_afresh(self, connection: &Connection) -> Result<Prepared, Trouble> {
         match self.text.contains('\'') {
             true => connection.forget_statement(self.text),
             false => connection.raw.forget(self.text),
         }
         self.forget_if_it_has_a_time(connection);
-        let statement = self.parse(connection).await?;
+        self.parse(connection).await
+    }
+
+    /// Runs it as it is.
+    pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
+        let statement = self.parse_afresh(connection).await?;
         if self.is_about_savepoint() {
             return Ok(Done::default());
         }

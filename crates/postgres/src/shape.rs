@@ -5,6 +5,7 @@
 
 use std::ops::ControlFlow;
 
+use amalgam::locks::Mode;
 use sqlparser::{
     ast::{
         self, AssignmentTarget, BinaryOperator, ConflictTarget, DataType, Expr, FromTable,
@@ -28,8 +29,8 @@ const OPERATORS_MAX: usize = 4000;
 /// The parser takes over 100 bytes for each one of a text, and no other statement runs meanwhile.
 const BYTES_MAX: usize = 256 << 10;
 /// Before a bracket, these are not the names of functions, or the parser reads them as such.
-const NO_CALLS: [&str; 9] =
-    ["and", "any", "conflict", "in", "not", "or", "select", "values", "where"];
+const NO_CALLS: [&str; 10] =
+    ["and", "any", "conflict", "in", "not", "on", "or", "select", "values", "where"];
 /// These look like columns to the parser, and are not.
 const NO_COLUMNS: [&str; 7] = [
     "current_catalog",
@@ -70,6 +71,10 @@ pub struct Shape {
     pub conditions: Vec<Condition>,
     /// It takes every row that meets them.
     pub is_bare: bool,
+    /// It has `GROUP BY`, `HAVING` or `DISTINCT`, with which PostgreSQL locks no rows.
+    pub is_grouped: bool,
+    /// It stands for one table of a [join](crate::joins).
+    pub is_in_join: bool,
     /// What an update, or an upsert that finds its row, sets.
     pub assigned: Vec<(String, Term)>,
     pub insert: Option<Insert>,
@@ -113,6 +118,10 @@ pub enum OnConflict {
 }
 
 impl Strength {
+    pub fn mode(self) -> Mode {
+        if self == Self::Share { Mode::Shared } else { Mode::Exclusive }
+    }
+
     pub fn clause(self) -> &'static str {
         match self {
             Self::Share => "FOR SHARE",
@@ -122,8 +131,17 @@ impl Strength {
     }
 }
 
-impl Shape {
-    pub fn of(text: &str) -> Option<Self> {
+/// A statement without a subquery, as the parser has read it.
+pub struct Tree<'a> {
+    pub statement: Statement,
+    text: &'a str,
+    clause: Option<Strength>,
+    is_nowait: bool,
+    calls: Vec<String>,
+}
+
+impl<'a> Tree<'a> {
+    pub fn of(text: &'a str) -> Option<Self> {
         let (mut tokens, text) = tokenize(text)?;
         let (clause, is_nowait) = take_lock_clause(&mut tokens)?;
         let is_subquery = |it: &TokenWithSpan| is_word(it, "select") || is_word(it, "table");
@@ -131,8 +149,24 @@ impl Shape {
             return None;
         }
         let calls = keywords_called(&tokens);
-        let statement = parse(tokens)?;
-        let mut shape = match &statement {
+        Some(Self { statement: parse(tokens)?, text, clause, is_nowait, calls })
+    }
+}
+
+/// Nothing unless it is one `SELECT`, which only reads.
+pub fn plain_select(query: &ast::Query) -> Option<&ast::Select> {
+    let SetExpr::Select(select) = &*query.body else { return None };
+    (query.with.is_none() && query.locks.is_empty() && select.into.is_none()).then_some(select)
+}
+
+impl Shape {
+    pub fn of(text: &str) -> Option<Self> {
+        Self::of_tree(&Tree::of(text)?)
+    }
+
+    pub fn of_tree(tree: &Tree) -> Option<Self> {
+        let clause = tree.clause;
+        let shape = match &tree.statement {
             Statement::Query(query) => Self::of_select(query)?,
             Statement::Insert(insert) if clause.is_none() => Self::of_insert(insert)?,
             Statement::Update(update) if update.from.is_none() && clause.is_none() => {
@@ -145,11 +179,22 @@ impl Shape {
             }
             _ => return None,
         };
-        if shape.verb == Verb::Select {
-            shape.sharing_text = clause.is_none().then(|| format!("{text}\nFOR SHARE"));
-            (shape.strength, shape.is_nowait) = (clause.unwrap_or(Strength::Share), is_nowait);
+        shape.within(tree)
+    }
+
+    /// For one table of a join. It has the functions of the whole statement, and as yet no conditions.
+    pub fn of_joined(table: &TableFactor, tree: &Tree) -> Option<Self> {
+        let shape = Self::empty(Verb::Select, factor_name(table)?).within(tree)?;
+        Some(Self { is_in_join: true, is_bare: false, fields: Vec::new(), ..shape })
+    }
+
+    fn within(mut self, Tree { statement, text, clause, is_nowait, calls }: &Tree) -> Option<Self> {
+        if self.verb == Verb::Select {
+            self.sharing_text = clause.is_none().then(|| format!("{text}\nFOR SHARE"));
+            (self.strength, self.is_nowait) = (clause.unwrap_or(Strength::Share), *is_nowait);
         }
-        Self { calls, has_backslash: text.contains('\\'), ..shape }.note_names(&statement)
+        Self { calls: calls.clone(), has_backslash: text.contains('\\'), ..self }
+            .note_names(statement)
     }
 
     pub fn draws_numbers(&self) -> bool {
@@ -206,6 +251,8 @@ impl Shape {
             sharing_text,
             conditions,
             is_bare,
+            is_grouped: false,
+            is_in_join: false,
             assigned,
             insert,
             calls,
@@ -218,9 +265,9 @@ impl Shape {
     fn new(verb: Verb, table: &TableWithJoins, condition: &Expr) -> Option<Self> {
         let mut shape = Self::empty(verb, table_name(table)?);
         for term in conjuncts(condition) {
-            match Condition::of(term) {
+            match Condition::of(term, &column) {
                 Some(condition) => shape.conditions.push(condition),
-                None if term.visit(&mut LooseOr::default()).is_break() => return None,
+                None if has_loose_or(term) => return None,
                 None => shape.is_bare = false,
             }
         }
@@ -228,20 +275,13 @@ impl Shape {
     }
 
     fn of_select(query: &ast::Query) -> Option<Self> {
-        let SetExpr::Select(select) = &*query.body else { return None };
-        let has_groups =
-            !matches!(&select.group_by, GroupByExpr::Expressions(it, _) if it.is_empty());
-        if query.with.is_some()
-            || !query.locks.is_empty()
-            || select.into.is_some()
-            || select.distinct.is_some()
-            || select.having.is_some()
-            || has_groups
-        {
-            return None;
-        }
+        let select = plain_select(query)?;
         let mut shape = Self::new(Verb::Select, only(&select.from)?, select.selection.as_ref()?)?;
+        shape.is_grouped = select.distinct.is_some()
+            || select.having.is_some()
+            || !matches!(&select.group_by, GroupByExpr::Expressions(it, _) if it.is_empty());
         shape.is_bare &= query.fetch.is_none()
+            && !shape.is_grouped
             && match &query.limit_clause {
                 None => true,
                 Some(LimitClause::LimitOffset { limit: Some(limit), offset: None, .. }) => {
@@ -318,7 +358,8 @@ impl Shape {
 }
 
 impl Condition {
-    fn of(expr: &Expr) -> Option<Self> {
+    /// `column` gives the name of an expression that is a column of the table.
+    pub fn of(expr: &Expr, column: &impl Fn(&Expr) -> Option<String>) -> Option<Self> {
         let listed = |left: &Expr, choices: &[Expr]| {
             let columns: Vec<_> = members(left).iter().map(column).collect::<Option<_>>()?;
             let choices = Vec::from_iter(
@@ -350,6 +391,10 @@ impl Condition {
             _ => None,
         }
     }
+}
+
+pub fn has_loose_or(term: &Expr) -> bool {
+    term.visit(&mut LooseOr::default()).is_break()
 }
 
 /// Finds an `OR` outside brackets. PostgreSQL lets that bind last, even if the parser has put it under an `AND`.
@@ -476,7 +521,7 @@ fn only<T>(items: &[T]) -> Option<&T> {
     items.first().filter(|_| items.len() == 1)
 }
 
-fn name(ident: &Ident) -> String {
+pub fn name(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
@@ -490,11 +535,15 @@ fn quoted(table: &ObjectName) -> Option<String> {
 }
 
 fn table_name(TableWithJoins { relation, joins }: &TableWithJoins) -> Option<String> {
+    factor_name(relation).filter(|_| joins.is_empty())
+}
+
+fn factor_name(relation: &TableFactor) -> Option<String> {
     let TableFactor::Table { name, alias, args: None, sample: None, .. } = relation else {
         return None;
     };
     let renames_columns = alias.as_ref().is_some_and(|it| !it.columns.is_empty());
-    quoted(name).filter(|_| joins.is_empty() && !renames_columns)
+    quoted(name).filter(|_| !renames_columns)
 }
 
 /// Nothing if it is a field of a column.
@@ -503,7 +552,7 @@ fn column_name(column: &ObjectName) -> Option<String> {
 }
 
 /// With one table, whatever qualifies a column can only be that table.
-fn column(expr: &Expr) -> Option<String> {
+pub fn column(expr: &Expr) -> Option<String> {
     match bare(expr) {
         Expr::Identifier(it) if it.quote_style.is_none() && NO_COLUMNS.contains(&&*name(it)) => {
             None
@@ -531,7 +580,7 @@ fn assignments(all: &[ast::Assignment]) -> Option<Vec<(String, Term)>> {
     Some(assigned)
 }
 
-fn bare(mut expr: &Expr) -> &Expr {
+pub fn bare(mut expr: &Expr) -> &Expr {
     while let Expr::Nested(inner) = expr {
         expr = inner;
     }
@@ -546,7 +595,7 @@ fn members(expr: &Expr) -> &[Expr] {
 }
 
 /// What `AND` joins.
-fn conjuncts(condition: &Expr) -> Vec<&Expr> {
+pub fn conjuncts(condition: &Expr) -> Vec<&Expr> {
     let (mut found, mut rest) = (Vec::new(), vec![condition]);
     while let Some(expr) = rest.pop() {
         match bare(expr) {

@@ -47,6 +47,7 @@ impl Locking<'_> {
             return self.command("ROLLBACK TO amalgam; RELEASE amalgam").await;
         }
         self.report(query, tables);
+        let tables = &self.part.upgrades.strengthen(tables);
         // A reader that has found a key absent may be about to insert it, and would then wait for this lock.
         if self.adapter.claims.has_absences() {
             self.command("ROLLBACK TO amalgam").await?;

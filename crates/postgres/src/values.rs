@@ -17,13 +17,13 @@ pub enum Class {
 }
 
 /// An expression in a statement.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Term {
     pub source: Source,
     pub cast: Option<Class>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub enum Source {
     Integer(i64),
     Text(String),
@@ -44,6 +44,13 @@ pub enum Value {
     Opaque(String),
     Null,
     Unknown,
+}
+
+impl Value {
+    /// Reads what [`Table::marked`](crate::catalog::Table::marked) gives, for a column that has a class.
+    pub fn marked(text: &str) -> Self {
+        text.strip_prefix('=').map_or(Self::Null, |it| Self::Exact(it.to_owned()))
+    }
 }
 
 /// What the parameters of a statement are.

@@ -40,7 +40,7 @@ async fn start() -> Fleet {
 }
 
 /// Runs `first`, and then `second` in another transaction, which must go on once the first has aborted and no sooner.
-async fn assert_waits(fleet: &Fleet, first: &str, second: &str) {
+pub async fn assert_waits(fleet: &Fleet, first: &str, second: &str) {
     let (holder, waiter) = (fleet.begin().await, fleet.begin().await);
     sql(&holder, 1, first).await.expect(first);
     let mut waiting = Box::pin(sql(&waiter, 1, second));

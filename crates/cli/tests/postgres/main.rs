@@ -26,6 +26,7 @@ mod restore_points;
 mod restored_log;
 mod rivals;
 mod roles;
+mod sets;
 mod stamps;
 mod statements;
 #[allow(dead_code)]

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Whether this write waits for a transaction that has made this read.
-async fn waits(fleet: &Fleet, read: &str, write: &str) -> bool {
+pub async fn waits(fleet: &Fleet, read: &str, write: &str) -> bool {
     let reader = fleet.begin().await;
     sql(&reader, 1, read).await.expect(read);
     let writer = fleet.hosts[0].with_timeout(Duration::from_secs(20)).begin().await.unwrap();

@@ -12,27 +12,31 @@ use crate::{
 async fn readers_that_keep_coming_do_not_starve_a_writer() {
     let fleet = Fleet::start(4).await;
     for write in [&bump(0), "UPDATE cells SET n = 1 WHERE id IN (0, 1)", "UPDATE cells SET n = 2"] {
-        let (mut reader, writer) = (fleet.begin().await, fleet.begin_briefly().await);
-        sql(&reader, 1, &get(0)).await.unwrap();
-        // Each reader leaves once the next has the row, or has to wait for it.
-        let relay = async {
-            loop {
-                let (next, read) = (fleet.begin().await, get(0));
-                {
-                    let mut reading = std::pin::pin!(sql(&next, 1, &read));
-                    let early = timeout(std::time::Duration::from_millis(300), &mut reading).await;
-                    reader.abort();
-                    if early.is_err() {
-                        reading.await.unwrap();
-                    }
+        assert_passes_readers(&fleet, &get(0), write).await;
+    }
+}
+
+pub async fn assert_passes_readers(fleet: &Fleet, read: &str, write: &str) {
+    let (mut reader, writer) = (fleet.begin().await, fleet.begin_briefly().await);
+    sql(&reader, 1, read).await.unwrap();
+    // Each reader leaves once the next has the row, or has to wait for it.
+    let relay = async {
+        loop {
+            let next = fleet.begin().await;
+            {
+                let mut reading = std::pin::pin!(sql(&next, 1, read));
+                let early = timeout(std::time::Duration::from_millis(300), &mut reading).await;
+                reader.abort();
+                if early.is_err() {
+                    reading.await.unwrap();
                 }
-                reader = next;
             }
-        };
-        tokio::select! {
-            written = sql(&writer, 1, write) => drop(written.expect(write)),
-            () = relay => {}
+            reader = next;
         }
+    };
+    tokio::select! {
+        written = sql(&writer, 1, write) => drop(written.expect(write)),
+        () = relay => {}
     }
 }
 
