@@ -31,12 +31,17 @@ pub struct Args {
     /// Where drivers connect: IP:PORT, which needs a password, or a directory for a Unix socket
     #[arg(long, default_value_t = format!("127.0.0.1:{PORT}"))]
     listen: String,
-    /// Allow an address that is not loopback. The proxy has no TLS
+    /// Allow an address that is not loopback, although it has no TLS
     #[arg(long)]
     allow_remote: bool,
     /// A file with the password that drivers must give
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    /// A file with a second password, which allows only read-only transactions
+    #[arg(long, value_name = "FILE")]
+    reader_password_file: Option<PathBuf>,
+    #[command(flatten)]
+    tls: crate::tls::Args,
     /// The daemon's socket
     #[arg(long, env = "AMALGAM_SOCKET", default_value = INSTALLED_SOCKET)]
     socket: PathBuf,
@@ -105,14 +110,22 @@ impl Args {
 
     async fn listener(&self) -> Result<Listener> {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
+        let reader_password =
+            self.reader_password_file.as_deref().map(read_password).transpose()?;
+        ensure!(
+            reader_password.is_none() || reader_password != password,
+            "--reader-password-file must have another password than --password-file"
+        );
+        let tls = self.tls.server_config()?;
         let listener = if let Ok(address) = self.listen.parse::<SocketAddr>() {
             ensure!(
-                address.ip().is_loopback() || self.allow_remote,
-                "other machines could reach {address}, and the proxy has no TLS. If you mean that, give --allow-remote"
+                address.ip().is_loopback() || self.allow_remote || tls.is_some(),
+                "other machines could reach {address}, without TLS. Give --tls-cert and --tls-key, or if you mean that, --allow-remote"
             );
             let why = "any user of this machine can reach a port. Give --password-file, or --listen a directory";
             Listener::tcp(address, &password.context(why)?).await
         } else {
+            ensure!(tls.is_none(), "drivers use no TLS on a Unix socket. Give --listen IP:PORT");
             let mut path = PathBuf::from(&self.listen);
             if !path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(SOCKET_PREFIX)) {
                 ensure!(
@@ -124,7 +137,11 @@ impl Args {
             }
             Listener::unix(&path, password.as_deref()).await
         };
-        listener.with_context(|| format!("cannot listen on {}", self.listen))
+        let mut listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
+        if let Some(password) = reader_password {
+            listener = listener.with_reader_password(&password);
+        }
+        Ok(tls.into_iter().fold(listener, Listener::with_tls))
     }
 }
 

@@ -30,6 +30,7 @@ use crate::{
     socket::{Socket, Stream},
     stamps,
     timelines::Timelines,
+    tls,
 };
 
 /// For the adapter's own statements, none of which waits for long. After this they are tried anew.
@@ -140,6 +141,7 @@ pub struct Backend {
 #[derive(Clone)]
 pub struct Address {
     pub config: Config,
+    pub tls: tls::Options,
     /// The instance and database that must be there, if that is known. Any other would seem to have
     /// finished everything that is prepared in the right one.
     pub origin: Option<String>,
@@ -219,7 +221,8 @@ pub struct Connection {
 impl Address {
     pub async fn connect(&self) -> Result<Connection, Trouble> {
         // It is large and rare, and would otherwise be copied with every statement's future.
-        promptly(Box::pin(dial::first_fit(&self.config, |stream| self.open(stream)))).await
+        promptly(Box::pin(dial::first_fit(&self.config, &self.tls, |stream| self.open(stream))))
+            .await
     }
 
     async fn open(&self, stream: Box<dyn Stream>) -> Result<Connection, Trouble> {

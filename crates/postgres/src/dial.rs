@@ -8,12 +8,13 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpStream, UnixStream, lookup_host};
 use tokio::time::timeout;
-use tokio_postgres::{
-    Config,
-    config::{Host, SslMode},
-};
+use tokio_postgres::{Config, config::Host, error::SqlState};
 
-use crate::{connection::Trouble, socket::Stream};
+use crate::{
+    connection::Trouble,
+    socket::Stream,
+    tls::{self, Mode},
+};
 
 /// A server that is silent for this long does not keep the next from being tried.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -26,43 +27,88 @@ enum Endpoint {
 /// Tries `greet` on each server in turn. The error is the last one's.
 pub async fn first_fit<T, F: Future<Output = Result<T, Trouble>>>(
     config: &Config,
+    tls: &tls::Options,
     greet: impl Fn(Box<dyn Stream>) -> F,
 ) -> Result<T, Trouble> {
     let wrong =
         |why: &str| Trouble::Refused(Reason::Vetoed, format!("the connection string {why}"));
-    let (hosts, numeric, ports) = (config.get_hosts(), config.get_hostaddrs(), config.get_ports());
+    let (names, numeric, ports) = (config.get_hosts(), config.get_hostaddrs(), config.get_ports());
     let hosts = match numeric {
-        [] => hosts.to_vec(),
+        [] => names.to_vec(),
         _ => numeric.iter().map(|it| Host::Tcp(it.to_string())).collect(),
     };
     if ports.len() > 1 && ports.len() != hosts.len() {
         return Err(wrong("must have one port, or one for each host"));
     }
-    if config.get_ssl_mode() == SslMode::Require {
-        return Err(wrong("requires TLS, which the adapter does not have"));
+    if !names.is_empty() && names.len() != hosts.len() {
+        return Err(wrong("must have one hostaddr for each host, or none"));
     }
-    let unreachable =
-        |error| Trouble::Refused(Reason::Failure, format!("error connecting to server: {error}"));
     let greet = &greet;
-    let attempt = move |endpoint| async move {
-        let attempt = async { greet(connect(endpoint, config).await.map_err(unreachable)?).await };
+    let attempt = move |endpoint, name: String| async move {
+        let attempt = reach(endpoint, (config, tls), &name, greet);
         let patience = config.get_connect_timeout().copied().unwrap_or(Duration::MAX);
         timeout(patience, attempt).await.unwrap_or(Err(Trouble::Away("it does not answer")))
     };
     let mut servers = Vec::new();
-    for (host, port) in
-        hosts.iter().zip(ports.iter().copied().cycle().chain([5432].into_iter().cycle()))
+    for ((place, host), port) in hosts
+        .iter()
+        .enumerate()
+        .zip(ports.iter().copied().cycle().chain([5432].into_iter().cycle()))
     {
         let attempt = &attempt;
+        let name = match names.get(place).unwrap_or(host) {
+            Host::Tcp(name) => name.as_str(),
+            Host::Unix(_) => "",
+        };
         servers.push(async move {
             let mut attempts = Vec::new();
             for endpoint in resolve(host, port).await.map_err(unreachable)? {
-                attempts.push(attempt(endpoint));
+                attempts.push(attempt(endpoint, name.to_owned()));
             }
             in_turn(attempts, wrong("names a host without an address")).await
         });
     }
     in_turn(servers, wrong("names no host")).await
+}
+
+fn unreachable(error: io::Error) -> Trouble {
+    Trouble::Refused(Reason::Failure, format!("error connecting to server: {error}"))
+}
+
+/// Greets one server, whose certificate should have this name. As in libpq, a Unix socket has no TLS, and the modes
+/// that do not insist try the other way if the handshake or the login is refused.
+async fn reach<T, F: Future<Output = Result<T, Trouble>>>(
+    endpoint: Endpoint,
+    (config, tls): (&Config, &tls::Options),
+    name: &str,
+    greet: impl Fn(Box<dyn Stream>) -> F,
+) -> Result<T, Trouble> {
+    let address = match endpoint {
+        Endpoint::Tcp(address) => address,
+        Endpoint::Unix(path) => {
+            return greet(Box::new(UnixStream::connect(path).await.map_err(unreachable)?)).await;
+        }
+    };
+    let tries: &[bool] = match tls.mode {
+        Mode::Disable => &[false],
+        Mode::Allow => &[false, true],
+        Mode::Prefer => &[true, false],
+        Mode::Require | Mode::VerifyCa | Mode::VerifyFull => &[true],
+    };
+    let mut last = None;
+    for &asks_for_tls in tries {
+        let stream = connect(address, config).await.map_err(unreachable)?;
+        let stream =
+            if asks_for_tls { tls.secure(stream, name).await } else { Ok(Box::new(stream) as _) };
+        last = Some(match stream {
+            Err(error) => unreachable(error),
+            Ok(stream) => match greet(stream).await {
+                Err(it) if it.is(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION) => it,
+                greeted => return greeted,
+            },
+        });
+    }
+    Err(last.expect("every mode has a try"))
 }
 
 /// Begins each attempt once those before it have failed or had their head start, and gives the first success.
@@ -89,11 +135,7 @@ async fn resolve(host: &Host, port: u16) -> io::Result<Vec<Endpoint>> {
     })
 }
 
-async fn connect(endpoint: Endpoint, config: &Config) -> io::Result<Box<dyn Stream>> {
-    let address = match endpoint {
-        Endpoint::Unix(path) => return Ok(Box::new(UnixStream::connect(path).await?)),
-        Endpoint::Tcp(address) => address,
-    };
+async fn connect(address: SocketAddr, config: &Config) -> io::Result<TcpStream> {
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
@@ -108,5 +150,5 @@ async fn connect(endpoint: Endpoint, config: &Config) -> io::Result<Box<dyn Stre
         }
         socket.set_tcp_keepalive(&keepalive)?;
     }
-    Ok(Box::new(stream))
+    Ok(stream)
 }

@@ -16,7 +16,7 @@
 //! | `scans`, `outsiders`, `tables` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `patience` | limits the waits that PostgreSQL does not see |
-//! | `connection`, `dial`, `socket`, `raw`, `query` | talk to PostgreSQL |
+//! | `connection`, `dial`, `tls`, `socket`, `raw`, `query` | talk to PostgreSQL |
 //! | [`proxy`], `settings`, `declared`, `savepoints`, `unjoined` | serve drivers in any language over PostgreSQL's own protocol |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `restores`, `loads`, `timelines`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
@@ -78,6 +78,7 @@ mod stamps;
 mod succession;
 mod tables;
 mod timelines;
+mod tls;
 mod unjoined;
 mod unlocked;
 mod upgrades;
@@ -99,6 +100,7 @@ pub use self::{
 #[derive(Clone, Debug)]
 pub struct Database {
     config: tokio_postgres::Config,
+    tls: tls::Options,
     connections: usize,
     has_moved: bool,
     lost: Option<TxnId>,
@@ -110,12 +112,17 @@ pub struct Database {
 }
 
 impl Database {
-    /// From a connection string, such as `host=/run/postgresql user=billing`, or a URL.
+    /// From a connection string, such as `host=/run/postgresql user=billing`, or a URL. It asks for TLS as
+    /// libpq's does, by `sslmode`, `sslrootcert`, `sslcert` and `sslkey`, or by `PGSSLMODE` and the like.
     pub fn new(address: &str) -> Result<Self> {
         let wrong = |error| Error::Refused(reasons::describe(&error));
-        let config = address.parse().map_err(wrong)?;
+        let (tls, rest) = tls::Options::take_from(address, |name| std::env::var(name).ok())
+            .map_err(Error::Refused)?;
+        let config = rest.parse().map_err(wrong)?;
+        tls.client_config().map_err(Error::Refused)?;
         Ok(Self {
             config,
+            tls,
             connections: 16,
             has_moved: false,
             lost: None,

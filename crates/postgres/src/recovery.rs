@@ -152,6 +152,7 @@ async fn resume(
     let mut address = Address {
         timelines: Arc::new(Timelines::new(log.clone(), origin.as_ref().map(|_| served))),
         config: database.config.clone(),
+        tls: database.tls.clone(),
         origin,
         identity: identity.clone().unwrap_or_default(),
         application: None,

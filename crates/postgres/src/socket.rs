@@ -163,7 +163,7 @@ impl AsyncWrite for Socket {
                 written => queue.unsent.advance(written),
             }
         }
-        Poll::Ready(Ok(()))
+        Pin::new(stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

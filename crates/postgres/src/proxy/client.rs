@@ -1,12 +1,16 @@
 //! Reads a client's messages, and buffers those that go back.
 
+use std::sync::Arc;
+
 use bytes::{Buf, BytesMut};
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Frontend, ProtocolVersion,
     SslNegotiationMetaMessage,
     response::{ErrorResponse, NoticeResponse},
 };
+use rustls::ServerConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_rustls::TlsAcceptor;
 
 use super::commands::unsupported;
 use crate::{
@@ -20,6 +24,8 @@ const READ_AHEAD_BYTES: usize = 1 << 20;
 
 pub struct Client {
     stream: Box<dyn Stream>,
+    /// Until it has begun the TLS that it must use.
+    owed_tls: Option<Arc<ServerConfig>>,
     context: DecodeContext,
     input: BytesMut,
     output: BytesMut,
@@ -30,10 +36,10 @@ fn gone() -> Report {
 }
 
 impl Client {
-    pub fn new(stream: Box<dyn Stream>) -> Self {
+    pub fn new(stream: Box<dyn Stream>, owed_tls: Option<Arc<ServerConfig>>) -> Self {
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         context.authentication_in_progress = true;
-        Self { stream, context, input: BytesMut::new(), output: BytesMut::new() }
+        Self { stream, owed_tls, context, input: BytesMut::new(), output: BytesMut::new() }
     }
 
     /// Allows long messages.
@@ -52,6 +58,11 @@ impl Client {
                 Some(Frontend::SslNegotiation(SslNegotiationMetaMessage::None)) => {
                     self.context.awaiting_frontend_ssl = false;
                 }
+                Some(Frontend::SslNegotiation(SslNegotiationMetaMessage::PostgresSsl(_)))
+                    if let Some(config) = self.owed_tls.take() =>
+                {
+                    Box::pin(self.begin_tls(config)).await?
+                }
                 Some(Frontend::SslNegotiation(_)) => {
                     self.send_bytes(b"N"[..].into());
                     self.flush().await?;
@@ -62,6 +73,22 @@ impl Client {
                 }
             }
         }
+    }
+
+    pub fn owes_tls(&self) -> bool {
+        self.owed_tls.is_some()
+    }
+
+    async fn begin_tls(&mut self, config: Arc<ServerConfig>) -> Result<(), Report> {
+        // Anybody on the way could have added that, and it would pass for the client's word.
+        if !self.input.is_empty() {
+            return Err(Report::new("08P01", "data came in the clear after the request for TLS"));
+        }
+        self.send_bytes(b"S"[..].into());
+        self.flush().await?;
+        let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
+        self.stream = Box::new(TlsAcceptor::from(config).accept(plain).await.map_err(|_| gone())?);
+        Ok(())
     }
 
     /// The library would take a gigabyte, and would change a statement that is not UTF-8.
@@ -133,6 +160,7 @@ impl Client {
     }
 
     pub async fn flush(&mut self) -> Result<(), Report> {
-        self.stream.write_all(&std::mem::take(&mut self.output)).await.map_err(|_| gone())
+        self.stream.write_all(&std::mem::take(&mut self.output)).await.map_err(|_| gone())?;
+        self.stream.flush().await.map_err(|_| gone())
     }
 }

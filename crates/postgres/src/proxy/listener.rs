@@ -9,17 +9,22 @@ use std::{
     time::Duration,
 };
 
+use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, UnixListener, UnixStream};
 
-use crate::socket::Stream;
+use super::client::Client;
 
 /// A client whose machine has gone would otherwise keep its place for ever.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
 
 /// A socket for the proxy's clients. Whoever gets in acts as the database's login role.
-pub struct Listener(Kind);
+pub struct Listener {
+    kind: Kind,
+    reader_password: Option<Arc<str>>,
+    tls: Option<Arc<ServerConfig>>,
+}
 
 enum Kind {
     Tcp { socket: TcpListener, password: Arc<str> },
@@ -27,10 +32,12 @@ enum Kind {
 }
 
 /// What one client needs to get in.
-pub enum Pass {
-    Password(Arc<str>),
-    Granted,
-    Denied,
+pub struct Pass {
+    pub password: Option<Arc<str>>,
+    /// This one lets it in only to read.
+    pub reader_password: Option<Arc<str>>,
+    /// It needs neither, since it is the proxy's own user.
+    pub is_granted: bool,
 }
 
 impl Listener {
@@ -38,7 +45,7 @@ impl Listener {
     pub async fn tcp(address: SocketAddr, password: &str) -> io::Result<Self> {
         let socket = TcpListener::bind(address).await?;
         tracing::info!("listening on {}", socket.local_addr()?);
-        Ok(Self(Kind::Tcp { socket, password: password.into() }))
+        Ok(Self::new(Kind::Tcp { socket, password: password.into() }))
     }
 
     /// Without a password, only this process's user and root get in. A dead process's socket is replaced.
@@ -46,26 +53,40 @@ impl Listener {
         let socket = bind_unix(path).await?;
         tracing::info!("listening on {}", path.display());
         let (password, user) = (password.map(Into::into), fs::metadata(path)?.uid());
-        Ok(Self(Kind::Unix { socket, password, user }))
+        Ok(Self::new(Kind::Unix { socket, password, user }))
     }
 
-    pub(super) async fn accept(&self) -> io::Result<(Box<dyn Stream>, Pass)> {
-        match &self.0 {
+    fn new(kind: Kind) -> Self {
+        Self { kind, reader_password: None, tls: None }
+    }
+
+    /// Refuses every client that does not ask for TLS. Drivers never do on a Unix socket.
+    pub fn with_tls(self, config: Arc<ServerConfig>) -> Self {
+        Self { tls: Some(config), ..self }
+    }
+
+    /// Lets in whoever gives this password, for read-only transactions alone.
+    pub fn with_reader_password(self, password: &str) -> Self {
+        Self { reader_password: Some(password.into()), ..self }
+    }
+
+    pub(super) async fn accept(&self) -> io::Result<(Client, Pass)> {
+        let (reader_password, tls) = (self.reader_password.clone(), self.tls.clone());
+        match &self.kind {
             Kind::Tcp { socket, password } => {
                 let (stream, _) = socket.accept().await?;
                 stream.set_nodelay(true)?;
                 SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-                Ok((Box::new(stream), Pass::Password(password.clone())))
+                let pass =
+                    Pass { password: Some(password.clone()), reader_password, is_granted: false };
+                Ok((Client::new(Box::new(stream), tls), pass))
             }
             Kind::Unix { socket, password, user } => {
                 let (stream, _) = socket.accept().await?;
-                let peer = stream.peer_cred()?;
-                let pass = match password {
-                    Some(password) => Pass::Password(password.clone()),
-                    None if [0, *user].contains(&peer.uid()) => Pass::Granted,
-                    None => Pass::Denied,
-                };
-                Ok((Box::new(stream), pass))
+                let is_granted =
+                    password.is_none() && [0, *user].contains(&stream.peer_cred()?.uid());
+                let pass = Pass { password: password.clone(), reader_password, is_granted };
+                Ok((Client::new(Box::new(stream), tls), pass))
             }
         }
     }

@@ -29,6 +29,10 @@ pub async fn admit(
                 cancel(proxy, request);
                 Ok(None)
             }
+            Frontend::Startup(_) if client.owes_tls() => Err(Report::new(
+                "28000",
+                "the proxy requires TLS. Connect with sslmode=verify-full",
+            )),
             Frontend::Startup(_) if !has_room => Err(Report::new("53300", "too many clients")),
             Frontend::Startup(startup) => start(proxy, client, pass, startup).await.map(Some),
             _ => Err(Report::new("08P01", "expected a startup message")),
@@ -57,7 +61,7 @@ async fn start(
     if startup.protocol_number_minor > 0 || !extensions.is_empty() {
         client.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions.into_keys().collect()));
     }
-    authenticate(client, pass).await?;
+    let is_reader = authenticate(client, pass).await?;
     client.send(Authentication::Ok);
     client.note_admitted();
 
@@ -73,28 +77,30 @@ async fn start(
     cancellations.retain(|_, it| it.strong_count() > 0);
     cancellations.insert(key, Arc::downgrade(&cancelled));
     client.send(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
-    Ok(Session::new(proxy.clone(), variables, cancelled))
+    Ok(Session::new(proxy.clone(), variables, cancelled, is_reader))
 }
 
-async fn authenticate(client: &mut Client, pass: Pass) -> Result<(), Report> {
-    let password = match pass {
-        Pass::Granted => return Ok(()),
-        Pass::Denied => {
-            return Err(Report::new(
-                "28000",
-                "without a password, only the proxy's own user may connect",
-            ));
-        }
-        Pass::Password(password) => password,
-    };
+/// True if it may only read.
+async fn authenticate(client: &mut Client, pass: Pass) -> Result<bool, Report> {
+    if pass.is_granted {
+        return Ok(false);
+    }
+    if pass.password.is_none() && pass.reader_password.is_none() {
+        return Err(Report::new(
+            "28000",
+            "without a password, only the proxy's own user may connect",
+        ));
+    }
     client.send(Authentication::CleartextPassword);
     client.flush().await?;
     let Frontend::PasswordMessageFamily(given) = client.receive().await? else {
         return Err(Report::new("08P01", "expected a password"));
     };
-    match given.into_password()?.password.as_bytes().ct_eq(password.as_bytes()).into() {
-        true => Ok(()),
-        false => Err(Report::new("28P01", "password authentication failed")),
+    let given = given.into_password()?.password;
+    let is_given = |it: Arc<str>| it.as_bytes().ct_eq(given.as_bytes()).into();
+    match [pass.reader_password, pass.password].map(|it| it.is_some_and(is_given)) {
+        [false, false] => Err(Report::new("28P01", "password authentication failed")),
+        [is_reader, _] => Ok(is_reader),
     }
 }
 

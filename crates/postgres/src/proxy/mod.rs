@@ -145,10 +145,10 @@ async fn accept(proxy: &Arc<Proxy>, listener: Listener) -> Infallible {
     let mut clients = JoinSet::new();
     loop {
         match listener.accept().await {
-            Ok((stream, pass)) => {
+            Ok((client, pass)) => {
                 while clients.try_join_next().is_some() {}
                 let has_room = clients.len() < CLIENTS_MAX;
-                clients.spawn(attend(proxy.clone(), Client::new(stream), pass, has_room));
+                clients.spawn(attend(proxy.clone(), client, pass, has_room));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");

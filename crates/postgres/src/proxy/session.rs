@@ -45,6 +45,8 @@ pub struct Session {
     pub(super) work: Option<Work>,
     pub(super) held: Held,
     cancelled: Arc<Notify>,
+    /// Its password allows only read-only transactions.
+    is_reader: bool,
 }
 
 pub struct Statement {
@@ -68,7 +70,12 @@ impl Statement {
 }
 
 impl Session {
-    pub(super) fn new(proxy: Arc<Proxy>, variables: Variables, cancelled: Arc<Notify>) -> Self {
+    pub(super) fn new(
+        proxy: Arc<Proxy>,
+        variables: Variables,
+        cancelled: Arc<Notify>,
+        is_reader: bool,
+    ) -> Self {
         Self {
             proxy,
             variables,
@@ -80,6 +87,7 @@ impl Session {
             held: Held::default(),
             work: None,
             cancelled,
+            is_reader,
         }
     }
 
@@ -294,6 +302,9 @@ impl Session {
     }
 
     fn set_modes(&mut self, Modes { is_read_only, isolation }: Modes) -> Result<(), Report> {
+        if is_read_only == Some(false) && self.is_reader {
+            return Err(Report::new("25006", "this connection's password allows only reads"));
+        }
         if is_read_only == Some(false) && self.is_read_only() && self.work.is_some() {
             return Err(Report::new(
                 "25001",
@@ -373,7 +384,7 @@ impl Session {
     }
 
     fn is_read_only(&self) -> bool {
-        self.modes.is_read_only.unwrap_or_else(|| self.variables.is_read_only())
+        self.is_reader || self.modes.is_read_only.unwrap_or_else(|| self.variables.is_read_only())
     }
 
     fn end(&mut self, is_committed: bool) {

@@ -9,6 +9,7 @@ mod leftovers;
 mod savepoints;
 mod sessions;
 mod stalls;
+mod tls;
 mod unjoined;
 
 use std::{fs, path::PathBuf, process::Stdio};
