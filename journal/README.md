@@ -163,6 +163,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [The gateway](gateway.md) | How does a language without an SDK take part? | Over HTTP, with a secret handle for each transaction. Servers poll for their calls |
 | [PostgreSQL](postgres.md) | How does a database take part? | Its gid goes into the host's log, and its reads wait for what is prepared |
 | [Keys in PostgreSQL](postgres-keys.md) | What does ordinary SQL lock? | The keys that it names, and not their table |
+| [Values in PostgreSQL](postgres-values.md) | What does a read by an index lock? | A claim on the value, and the rows that have it |
 | [The PostgreSQL proxy](postgres-proxy.md) | How does a service in another language use the adapter? | Through its own driver. The proxy runs each statement as a handler would |
 | [Writes that follow a join](postgres-unjoined-writes.md) | What if a request commits twice? | A connection says at its login that it joins, and then uses no table outside a join |
 | [A proxy client's session state](postgres-session-state.md) | How does the proxy learn what a function has set? | It asks PostgreSQL, and uses the source only to rule things out |

@@ -34,4 +34,6 @@ who wait for a restock deadlock once it comes. So it is shared if that needs no 
 Any trigger on a table used to count, and any foreign key to it with `ON UPDATE CASCADE`, which some ORMs write by default. Now only those count that the statement's verb and columns can fire.
 
 ## Left out
+[A later entry](postgres-values.md) adds lookups by any index, and joins.
+
 A lookup by a column that is not unique, such as an order's lines, still locks the table. Claims could name it as they name a key, but the check before the vote would have to compare sets of rows. Joins and partitioned tables do too.
