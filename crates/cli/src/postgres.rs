@@ -14,7 +14,10 @@ use amalgam_postgres::{
     proxy::{self, Listener},
 };
 use anyhow::{Context, Result, ensure};
-use nix::sys::signal::{SigSet, Signal};
+use nix::sys::{
+    resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit},
+    signal::{SigSet, Signal},
+};
 
 use crate::{inspect::INSTALLED_SOCKET, operate::daemon::Logging};
 
@@ -77,6 +80,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let _logs = args.logging.start()?;
     // Logging holds this signal back for a daemon's orderly stop. The proxy may end at any time.
     SigSet::from(Signal::SIGTERM).thread_unblock()?;
+    // Its clients, and those that it is turning away, would use up the usual 1,024.
+    let (_, files_max) = getrlimit(RLIMIT_NOFILE)?;
+    setrlimit(RLIMIT_NOFILE, files_max, files_max)?;
     serve(args).map(|()| ExitCode::SUCCESS)
 }
 

@@ -21,7 +21,7 @@ use tokio_postgres::{
 use crate::{
     Task,
     declared::Declared,
-    dial, history, loads, lock,
+    dial, history, kept, loads, lock,
     raw::{Raw, Step},
     reasons::{describe, reason},
     report::Report,
@@ -35,7 +35,6 @@ use crate::{
 
 /// For the adapter's own statements, none of which waits for long. After this they are tried anew.
 const PATIENCE: Duration = Duration::from_secs(5);
-const STATEMENTS_MAX: usize = 512;
 const VERSION_MIN: i32 = 14;
 /// A wait for the standby that is cancelled ends in success, with only a warning from this routine.
 pub const STANDBY_WAIT: &str = "SyncRepWaitForLSN";
@@ -498,10 +497,12 @@ impl Connection {
             return Ok(known);
         }
         let statement = self.client.prepare(text).await?;
-        if lock(&self.statements).len() >= STATEMENTS_MAX {
+        if kept::are_too_many(lock(&self.statements).keys()) {
             self.forget_statements();
         }
-        lock(&self.statements).insert(text.to_owned(), statement.clone());
+        if kept::is_worth_keeping(text) {
+            lock(&self.statements).insert(text.to_owned(), statement.clone());
+        }
         Ok(statement)
     }
 

@@ -36,6 +36,8 @@ use crate::{
 pub struct Rows {
     /// As far as keys name them.
     pub held: Mutex<HashMap<String, Mode>>,
+    /// Each change to that, with what the row had before, so that a savepoint needs no copy.
+    gains: Mutex<Vec<(String, Option<Mode>)>>,
     wanted: Mutex<Option<Wanted>>,
     stall: Mutex<Option<Stall>>,
     /// The writer that its running statement lets pass.
@@ -138,7 +140,22 @@ impl Rows {
     }
 
     pub fn let_go(&self) {
-        lock(&self.held).clear();
+        self.let_go_since(0);
+    }
+
+    /// The mark for [`Self::let_go_since`].
+    pub fn gains(&self) -> usize {
+        lock(&self.gains).len()
+    }
+
+    pub fn let_go_since(&self, mark: usize) {
+        let (held, gains) = (&mut *lock(&self.held), &mut *lock(&self.gains));
+        for (row, before) in gains.drain(mark.min(gains.len())..).rev() {
+            match before {
+                Some(mode) => held.insert(row, mode),
+                None => held.remove(&row),
+            };
+        }
     }
 
     pub fn wanted(&self) -> Option<Wanted> {
@@ -158,7 +175,9 @@ impl Rows {
     pub fn hold_named(&self, rows: impl IntoIterator<Item = String>, mode: Mode) {
         let held = &mut *lock(&self.held);
         for row in rows {
-            held.entry(row).and_modify(|held| *held = mode.max(*held)).or_insert(mode);
+            if held.get(&row).is_none_or(|it| *it < mode) {
+                lock(&self.gains).push((row.clone(), held.insert(row, mode)));
+            }
         }
     }
 }

@@ -16,7 +16,7 @@
 //! | `scans`, `outsiders`, `tables` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `patience` | limits the waits that PostgreSQL does not see |
-//! | `connection`, `dial`, `tls`, `socket`, `raw`, `query` | talk to PostgreSQL |
+//! | `connection`, `dial`, `tls`, `socket`, `raw`, `kept`, `query` | talk to PostgreSQL |
 //! | [`proxy`], `settings`, `declared`, `savepoints`, `unjoined` | serve drivers in any language over PostgreSQL's own protocol |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `restores`, `loads`, `timelines`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
@@ -39,6 +39,7 @@ mod history;
 mod janitor;
 mod joined;
 mod joins;
+mod kept;
 mod keyed;
 mod keys;
 mod lexer;

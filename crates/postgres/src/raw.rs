@@ -20,13 +20,12 @@ use tokio_postgres::types::{Format, IsNull, Kind, ToSql, Type, to_sql_checked};
 
 use crate::{
     connection::{STANDBY_WAIT, Trouble},
-    lock,
+    kept, lock,
     report::Report,
     settings::{Renewed, Settings},
     socket::{RawSender, whole_message},
 };
 
-const STATEMENTS_MAX: usize = 512;
 /// A result is held in memory, since its statement may yet be undone and run again.
 const ROW_BYTES_MAX: usize = 256 << 20;
 
@@ -257,7 +256,7 @@ pub struct Raw {
 struct Statements {
     /// By text and declared types.
     known: HashMap<(String, Vec<u32>), Arc<RawStatement>>,
-    /// Each is closed at the next parse after its last use.
+    /// Each is closed by the next request after its last use.
     forgotten: Vec<Arc<RawStatement>>,
     names_given: u64,
 }
@@ -277,7 +276,7 @@ impl Raw {
             return Ok(known);
         }
         let mut request = Request::default();
-        let name = self.new_name(&mut request)?;
+        let name = self.new_name();
         request.parse(Some(name.clone()), text, types)?;
         let kind = |&id: &u32| {
             Type::from_oid(id)
@@ -285,29 +284,28 @@ impl Raw {
         };
         let parameter_types = self.ask(request).await?.parameter_types.iter().map(kind).collect();
         let statement = Arc::new(RawStatement { name, parameter_types });
-        lock(&self.statements).known.insert((text.to_owned(), types.to_vec()), statement.clone());
+        let Statements { known, forgotten, .. } = &mut *lock(&self.statements);
+        match kept::is_worth_keeping(text) {
+            true => _ = known.insert((text.to_owned(), types.to_vec()), statement.clone()),
+            false => forgotten.push(statement.clone()),
+        }
         Ok(statement)
     }
 
-    /// For a statement that `request` is about to parse. It first closes those that are no longer used.
-    fn new_name(&self, request: &mut Request) -> Result<String, Trouble> {
-        if lock(&self.statements).known.len() >= STATEMENTS_MAX {
+    /// For a statement that is about to be parsed, and makes room for that.
+    fn new_name(&self) -> String {
+        if kept::are_too_many(lock(&self.statements).known.keys().map(|it| &it.0)) {
             self.forget_statements();
         }
-        let (statements, mut closing) = (&mut *lock(&self.statements), Request::default());
-        for unused in statements.forgotten.extract_if(.., |it| Arc::strong_count(it) == 1) {
-            closing.add(Close::new(b'S', Some(unused.name.clone())))?;
-        }
-        // They go first, since PostgreSQL skips all that follows an error.
-        closing.0.extend_from_slice(&request.0);
-        *request = closing;
+        let statements = &mut *lock(&self.statements);
         statements.names_given += 1;
-        Ok(format!("raw{}", statements.names_given))
+        format!("raw{}", statements.names_given)
     }
 
     /// Runs these in one request, up to the first error. Their rows are binary.
     pub async fn batch(&self, steps: &[Step<'_>]) -> Result<Answer, Trouble> {
-        let (mut request, mut new) = (Request::default(), Vec::new());
+        // None may be closed before it has run, even if it is forgotten meanwhile.
+        let (mut request, mut new, mut bound) = (Request::default(), Vec::new(), Vec::new());
         for &step in steps {
             match step {
                 Step::Once(text) => {
@@ -316,13 +314,14 @@ impl Raw {
                 Step::Kept(text, values) => {
                     let mut statement = self.parsed(text, &[]);
                     if statement.is_none() {
-                        let name = self.new_name(&mut request)?;
+                        let name = self.new_name();
                         request.add(Parse::new(Some(name.clone()), text.into(), Vec::new()))?;
                         // No parameter of the adapter's own names a key, so their types are not needed.
                         let parsed = statement
                             .insert(Arc::new(RawStatement { name, parameter_types: Vec::new() }));
                         new.push(((text.to_owned(), Vec::new()), parsed.clone()));
                     }
+                    bound.push(statement.clone());
                     request.bind(statement.as_deref(), values, &[1])?
                 }
             }
@@ -369,6 +368,14 @@ impl Raw {
 
     async fn ask(&self, mut request: Request) -> Result<Answer, Trouble> {
         request.add(extendedquery::Sync::new())?;
-        self.sender.ask(&request.0).await
+        // These go first, since PostgreSQL skips all that follows an error.
+        let mut whole = Request::default();
+        for unused in
+            lock(&self.statements).forgotten.extract_if(.., |it| Arc::strong_count(it) == 1)
+        {
+            whole.add(Close::new(b'S', Some(unused.name.clone())))?;
+        }
+        whole.0.unsplit(request.0);
+        self.sender.ask(&whole.0).await
     }
 }

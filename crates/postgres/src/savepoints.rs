@@ -6,9 +6,9 @@
 //! An error tells the client something too. It is passed on only if what caused it is locked, and the statement was
 //! undone in the adapter's own savepoint. Any other error aborts the transaction.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use amalgam::{Reason, locks::Mode};
+use amalgam::Reason;
 use tokio_postgres::error::SqlState;
 
 use crate::{
@@ -42,7 +42,7 @@ struct Open {
     reached: Reach,
     /// The part of that which has passed a check of keys.
     changed: Reach,
-    held: HashMap<String, Mode>,
+    gains: usize,
     absences: absences::List,
     written: Ids,
     applied: Applied,
@@ -96,7 +96,7 @@ impl Locking<'_> {
                 id,
                 reached: Reach::default(),
                 changed: Reach::default(),
-                held: lock(&part.rows.held).clone(),
+                gains: part.rows.gains(),
                 absences: lock(&part.rows.absences.0).clone(),
                 written: lock(&part.written).clone(),
                 applied: lock(&part.applied).clone(),
@@ -122,7 +122,7 @@ impl Locking<'_> {
                 return Err(Trouble::Refused(Reason::Vetoed, why.into()));
             };
             [&covered, &open.reached].into_iter().for_each(|it| undone.merge(it));
-            lock(&part.rows.held).clone_from(&open.held);
+            part.rows.let_go_since(open.gains);
             lock(&part.rows.absences.0).clone_from(&open.absences);
             lock(&part.written).clone_from(&open.written);
             lock(&part.applied).clone_from(&open.applied);

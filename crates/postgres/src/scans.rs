@@ -28,9 +28,16 @@ const CATALOG_ID: u32 = 1259;
 /// A partition goes by the name of its whole table. Ids below 16384 are PostgreSQL's own. What the
 /// transaction has dropped shows only by its lock, and has no name. Large objects are in two tables, each with an index.
 /// Their owners are in 1214, which no change to the catalog writes alone. [`FUNCTIONS`] are in 1255, 2605, 2617 and 3501.
+///
+/// An unused table costs only a look at its counts. The arrays keep the planner from expecting many used ones.
 const LOOK: &str = "
     WITH held AS MATERIALIZED (
         SELECT locktype, relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
+    counted AS MATERIALIZED (
+        SELECT oid FROM pg_class WHERE oid >= 16384 AND CASE relkind
+            WHEN 'i' THEN pg_stat_get_xact_numscans(oid) > 0 WHEN 'm' THEN true
+            ELSE pg_stat_get_xact_numscans(oid) + pg_stat_get_xact_tuples_inserted(oid)
+                 + pg_stat_get_xact_blocks_fetched(oid) > 0 END),
     tables AS MATERIALIZED (
         SELECT oid, relkind::text AS kind, relname::text, xmin::text AS version,
                coalesce(pg_partition_root(oid)::oid, oid) AS root,
@@ -40,7 +47,10 @@ const LOOK: &str = "
                    FROM pg_index WHERE indrelid = t.oid), 0)::bigint AS scans,
                pg_stat_get_xact_tuples_inserted(oid) AS inserts, pg_stat_get_xact_tuples_updated(oid) AS updates,
                pg_stat_get_xact_tuples_deleted(oid) AS deletes, pg_stat_get_xact_blocks_fetched(oid) AS blocks
-        FROM pg_class t WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f', 'm') AND relpersistence <> 't'
+        FROM pg_class t WHERE oid = ANY(ARRAY(
+            SELECT coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = oid), oid) FROM (SELECT unnest(ARRAY(TABLE counted))) AS it (oid)
+            UNION ALL SELECT relation FROM held WHERE relation >= 16384))
+          AND relkind IN ('r', 'p', 'f', 'm') AND relpersistence <> 't'
         UNION ALL SELECT relation, 'r', '', '', relation, ARRAY[mode], 0, 0, 0, 0, 0 FROM held
         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
           AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))

@@ -15,13 +15,12 @@ use bytes::Buf;
 use crate::{
     catalog::{Table, names},
     connection::{Connection, Trouble},
-    lock,
+    kept, lock,
     raw::Step,
     shape::Shape,
     values::literal,
 };
 
-const TEXTS_MAX: usize = 512;
 const ALL_CODE: &str = "
     SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
     UNION ALL SELECT xmin FROM pg_constraint WHERE contypid >= 16384
@@ -126,10 +125,10 @@ impl Tables {
         connection.checked_script("").await?;
         let is_true = Table::of(shape, connection).await?.as_ref() == Some(&*known.table);
         let mut all = lock(&self.0);
-        if all.len() >= TEXTS_MAX {
+        if kept::are_too_many(all.keys()) {
             all.clear();
         }
-        match is_true {
+        match is_true && kept::is_worth_keeping(text) {
             true => all.insert(text.to_owned(), Known { stamp: Some(stamp), ..known.clone() }),
             false => all.remove(text),
         };

@@ -10,15 +10,19 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
 import javax.sql.XADataSource;
 
 /**
  * Lends a transaction one connection until it ends. It grows to as many as are in use at once, so
- * nobody waits for a connection, and no deadlock passes through it.
+ * nobody waits for a connection, and no deadlock passes through it. It gives up those that have
+ * been idle for a while, since others may share the database's limit.
  */
 final class Pool implements DataSource {
+  private static final long IDLE_NANOS_MAX = TimeUnit.SECONDS.toNanos(10);
+
   final Resource resource;
   final AmalgamTransactionManager manager;
   final int isolation;
@@ -157,6 +161,7 @@ final class Pool implements DataSource {
       if (session.reset()) {
         session.connection.clearWarnings();
         session.erasedWarnings = null;
+        session.idleSince = System.nanoTime();
         idle.push(session);
       } else {
         session.abort();
@@ -294,6 +299,18 @@ final class Pool implements DataSource {
       throw error;
     }
     return new Resource.Handle(session.xa, session);
+  }
+
+  /** The latest is lent first, so those of a burst stay at the far end. One stays open. */
+  void shrink() {
+    for (Session oldest = idle.peekLast(); oldest != idle.peek(); oldest = idle.peekLast()) {
+      if (oldest == null || System.nanoTime() - oldest.idleSince < IDLE_NANOS_MAX) {
+        return;
+      }
+      if (idle.removeLastOccurrence(oldest)) {
+        Workers.run(oldest::close);
+      }
+    }
   }
 
   private void closeIdle() {

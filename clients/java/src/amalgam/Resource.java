@@ -240,6 +240,7 @@ public final class Resource {
     if (isClosed || pool == null) {
       return new String[0];
     }
+    pool.shrink();
     try {
       pool.tend(session());
     } catch (SQLException error) {

@@ -56,6 +56,8 @@ class Session implements AutoCloseable {
   /** The program's open statements, with the handle that made each. */
   final Map<Statement, Handle> statements = new ConcurrentHashMap<>();
 
+  /** When it was last given back to its pool. */
+  volatile long idleSince;
   /** What tells its server from the primaries before and after it, once it was identified. */
   volatile String server = "unknown";
   /** What DdlCache has learned of its server and its rights, which holds for its life. */

@@ -56,6 +56,8 @@ use crate::{
 };
 
 const CLIENTS_MAX: usize = 900;
+/// More wait in the kernel's queue, where they take no file descriptor from PostgreSQL's connections.
+const TURNED_AWAY_MAX: usize = 32;
 /// After a failure to accept, as when the process has no file descriptor left.
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -144,6 +146,9 @@ pub async fn serve(
 async fn accept(proxy: &Arc<Proxy>, listener: Listener) -> Infallible {
     let mut clients = JoinSet::new();
     loop {
+        if clients.len() >= CLIENTS_MAX + TURNED_AWAY_MAX {
+            clients.join_next().await;
+        }
         match listener.accept().await {
             Ok((client, pass)) => {
                 while clients.try_join_next().is_some() {}
