@@ -5,10 +5,10 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import psycopg
 from cluster import BUILD, Cluster, eventually
@@ -48,8 +48,16 @@ def proxy(cluster: Cluster, host: int, schema: str) -> Iterator[Path]:
                     connection.execute(schema.encode())
                 (sockets := cluster.directory / "proxy").mkdir()
                 options = ["--adopted-by", f"shop@{host}", "--listen", str(sockets)]
-                cluster.spawn(host, BUILD / "amalgam", "postgres", "shop", address, *options)
+                argv = [str(BUILD / "amalgam"), "postgres", "shop", address, *options]
+                cluster._services[host, "shop"] = cluster.spawn(host, *argv)
                 eventually(lambda: _answers(host=sockets, port=6432, user="app", dbname="shop"))
                 yield sockets
             finally:
                 server.send_signal(signal.SIGQUIT)
+
+
+def stop_proxy(cluster: Cluster, host: int) -> Callable[[], None]:
+    """Kills it, and returns what starts it again."""
+    argv = cast(list[str], cluster._services[host, "shop"].args)
+    cluster.kill_service(host, "shop")
+    return lambda: cluster._services.update({(host, "shop"): cluster.spawn(host, *argv)})

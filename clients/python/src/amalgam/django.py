@@ -5,10 +5,9 @@ yet to decide. So `on_commit` hooks are held here until the outcome is known. Se
 """
 
 import functools
-import hashlib
 import logging
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from contextvars import ContextVar
 from typing import Any, TypeVar, cast
 
@@ -23,14 +22,13 @@ from ._blocking import Host
 from ._bodies import Held
 from ._errors import Disconnected, Vetoed, describe
 from ._hooks import after_commit, ensure_reachable
+from ._sql_call import LOGIN_OPTION, NO_DIGEST, SqlCall, patiently, status_for
 from ._token import DIGEST_HEADER, HELLO_PREFIX, RECEIPT_HEADER, TOKEN_HEADER
 
 __all__ = ["Join", "join", "joined"]
 
 View = TypeVar("View", bound=Callable[..., Any])
 
-_LOGIN_OPTION = "-c amalgam.unjoined_writes=refused"
-_BAD_TOKEN = "22023"
 #: How long hooks wait for their transaction's outcome.
 _PATIENCE_S = 24 * 3600.0
 
@@ -58,17 +56,16 @@ class Join:
                 part = stack.enter_context(_joining(token))
             except DatabaseError as error:
                 _logger.warning("a request could not join: %s", error)
-                is_bad = getattr(error.__cause__, "sqlstate", None) == _BAD_TOKEN
-                return _plain(403 if is_bad else 503, "this request could not join")
+                return _plain(status_for(error), "this request could not join")
             try:
                 response = _with_whole_body(self._get_response(request))
-                response[DIGEST_HEADER] = part.end_as(response)
+                head = [*response.items()], response.cookies
+                response[DIGEST_HEADER] = part.end_as(response.status_code, head, response.content)
             except Exception as error:
                 _logger.exception("a joined request has failed")
                 part.veto(describe(error) if isinstance(error, Vetoed) else repr(error))
                 response = _plain(500, "the handler failed")
-                # It matches no run that had a response.
-                response[DIGEST_HEADER] = "none"
+                response[DIGEST_HEADER] = NO_DIGEST
         return _with_receipt(response, token)
 
 
@@ -112,63 +109,23 @@ def join(token: str) -> Iterator[None]:
 
     Return the token as the receipt only if this ends without an exception.
     """
-    with _joining(token) as part:
-        try:
-            yield
-        except Exception:
-            with suppress(DatabaseError):
-                part.reject()
-            raise
-        try:
-            part.commit()
-        except Vetoed as veto:
-            part.veto(describe(veto))
-            raise
+    with _joining(token) as part, part.ending():
+        yield
 
 
-class _Part:
+class _Part(SqlCall):
     """One call's share of a transaction, on a connection of its own."""
+
+    errors = (DatabaseError,)
+    complaints = (
+        "a success was sent by a view that lacks `@joined`",
+        "a success was sent for a `@joined` view that had not returned",
+        "two `@joined` functions ran in turn: mark only the view",
+    )
 
     def __init__(self, connection: Any, token: str) -> None:
         self._connection = connection
-        self._txn = self._ask("SELECT amalgam_join(%s)", token)
-        self._why_no_success: str | None = "a success was sent by a view that lacks `@joined`"
-        self._has_block = False
-        self._depth = 0
-
-    @contextmanager
-    def block(self) -> Iterator[None]:
-        """One view may call another, but the work between two that run in turn would be in none."""
-        is_second = self._has_block and not self._depth
-        if not self._depth:
-            self._why_no_success = "a success was sent for a `@joined` view that had not returned"
-        self._has_block = True
-        self._depth += 1
-        try:
-            yield
-        finally:
-            self._depth -= 1
-        if is_second:
-            self._why_no_success = "two `@joined` functions ran in turn: mark only the view"
-        elif not self._depth:
-            self._why_no_success = None
-
-    def end_as(self, response: HttpResponse) -> str:
-        """Ends the call as its response says, and returns the digest of that."""
-        status = response.status_code
-        if status >= 500:
-            self.veto(f"a handler answered {status}")
-            return "none"
-        if status < 400 and self._why_no_success:
-            raise Vetoed(self._why_no_success)
-        whole = hashlib.blake2b(repr((status, [*response.items()], response.cookies)).encode())
-        whole.update(response.content)
-        digest = self._ask("SELECT amalgam_digest(%s)", whole.hexdigest())
-        if status < 400:
-            self.commit()
-        else:
-            self.reject()
-        return digest
+        super().__init__(token)
 
     def commit(self) -> None:
         connection = self._connection
@@ -190,16 +147,8 @@ class _Part:
             after_commit(host, self._txn, names, functools.partial(_run_hooks, hooks))
 
     def reject(self) -> None:
-        """The proxy lets the transaction go on only if it has not written here."""
         with self._connection.wrap_database_errors:
             self._connection.connection.rollback()
-
-    def veto(self, why: str) -> None:
-        """Any error aborts the transaction, and its owner gets the message."""
-        # In hex, the text stays text. This fails as well if the transaction has ended already.
-        text = f"convert_from(decode('{why.encode(errors='replace').hex()}', 'hex'), 'UTF8')"
-        with suppress(DatabaseError):
-            self._ask(f"DO $$ BEGIN RAISE EXCEPTION USING MESSAGE = {text}; END $$")
 
     def _ask(self, query: str, *values: str) -> str:
         """Past Django, which would log the token, and refuses any query after `set_rollback`."""
@@ -215,12 +164,13 @@ def _joining(token: str) -> Iterator[_Part]:
     own = connections[alias]
     # A pool is shared by its alias, and its connections have not declared that they join.
     options = {name: it for name, it in own.settings_dict["OPTIONS"].items() if name != "pool"}
-    options["options"] = f"{options.get('options', '')} {_LOGIN_OPTION}"
+    options["options"] = f"{options.get('options', '')} {LOGIN_OPTION}"
     connection = type(own)({**own.settings_dict, "OPTIONS": options}, alias)
     with ExitStack() as stack:
         connections[alias] = connection
         stack.callback(connections.__setitem__, alias, own)
         stack.callback(connection.close)
+        patiently(connection.ensure_connection)
         stack.enter_context(transaction.atomic(alias))
         # `_Part` ends the call. Django itself must neither commit nor run a hook.
         stack.callback(setattr, connection, "needs_rollback", True)
