@@ -638,6 +638,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A commit just after `pg_restore --clean` hid the loss of earlier commits for good](postgres-commit-hides-a-restore-in-place.md) | fixed |
 |  | [SQL that computes the name of `dblink` or `max_parallel_workers` reads without a lock](postgres-computed-dblink-reads-unlocked.md) | fixed |
 |  | [A reader's `NOTIFY` behind a computed name was sent at its vote](postgres-computed-notify-escapes.md) | fixed |
+|  | [PostgreSQL's adapter and Java's pool use more and more memory, time or connections](postgres-costs-that-grow.md) | fixed |
 |  | [Half a call committed when PostgreSQL's counts missed its write](postgres-counts-miss-a-write.md) | fixed |
 |  | [A `SET` through the PostgreSQL proxy vetoed its transaction if PostgreSQL had just crashed](postgres-crash-during-a-set-vetoes.md) | fixed |
 |  | [asyncpg's `cursor.forward()` failed through the PostgreSQL proxy](postgres-cursor-cannot-go-forward.md) | fixed |
@@ -684,6 +685,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H10 | [A cycle through a holder that kept running statements was not broken in time](postgres-holder-at-work.md) | fixed |
 | W15 | [PostgreSQL's idle timeout was reported as a failure](postgres-idle-timeout.md) | fixed |
 | W2 | [Half a call committed after a refused `ROLLBACK`](postgres-ignored-rollback.md) | fixed |
+|  | [Transactions that read PostgreSQL by an index and then insert jam each other](postgres-indexed-read-locks-its-table.md) | fixed |
 |  | [An insert that might do nothing lost its place in the queue for its table](postgres-insert-queues-twice.md) | fixed |
 |  | [A reader of a large object could see a mix and commit](postgres-large-objects-are-not-locked.md) | fixed |
 |  | [`lastval` gave the number that an undone trial had drawn](postgres-lastval-names-the-wrong-row.md) | fixed |
