@@ -46,6 +46,25 @@ tests:
             exp_annotations:
               summary: "The log at full lives on its reserve, and the host refuses new work."
 
+  - name: services
+    interval: 1m
+    input_series:
+      - { series: 'amalgam_server_up{instance="a", server="dead"}', values: 1 0 0 0 }
+      - { series: 'amalgam_server_up{instance="b", server="dead"}', values: 1 1 1 1 }
+      - { series: 'amalgam_server_up{instance="a", server="deployed"}', values: 1 0 1 0 }
+      - { series: 'amalgam_server_up{instance="a", server="moved", service="stock"}', values: 1 0 0 0 }
+      - { series: 'amalgam_server_up{instance="b", server="moved", service="stock"}', values: 0 1 1 1 }
+      - { series: 'amalgam_server_up{instance="a", server="lost", service="books"}', values: 1 0 0 0 }
+      - { series: 'amalgam_server_up{instance="b", server="lost", service="books"}', values: 0 0 0 0 }
+    alert_rule_test:
+      - alertname: AmalgamServiceDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a, server: dead }
+            exp_annotations: { summary: The server dead takes no calls. See `amalgam services`. }
+          - exp_labels: { severity: critical, server: lost, service: books }
+            exp_annotations: { summary: The server lost takes no calls. See `amalgam services`. }
+
   # Host a waits for a group, and b has just restarted. Host c waits for a transaction, and d did briefly.
   - name: restarts
     interval: 1m

@@ -64,6 +64,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps a server closed until a transaction ends."
 
+      # A service with standbys needs to run on only one of its hosts.
+      - alert: AmalgamServiceDown
+        expr: >
+          amalgam_server_up{service=""} == 0
+          or max by (job, server, service) (amalgam_server_up{service!=""}) == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The server {{ $labels.server }} takes no calls. See `amalgam services`."
+
       - alert: AmalgamGroupAtRisk
         expr: >
           group:amalgam_spare_replicas:min == 0

@@ -193,6 +193,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Two binaries](two-binaries.md) | Why is the lab a second binary? | The daemon's package does without it. The entry says what that gained |
 | [Seeing](seeing.md) | How does one command see every host? | The local daemon passes the question on, and the command draws the conclusions |
 | [Who may call what](who-may-call.md) | How is a reporting user kept from writing? | The caller's daemon says who calls, and the server's decides. Read-only is a mark on each call |
+| [Services and deploys](services-and-deploys.md) | How does an operator see that a service is dead, and replace it? | Each name in the log should run. A second process waits, and says so |
 | [The local guard](local-guard.md) | What can one greedy client do? | Use up its own share. Each user has an account, outside the core |
 | [Who gives way](who-gives-way.md) | Who is refused at a limit that callers share? | The user who holds far more than the newcomer's, or else the newcomer |
 | [Pushing back](push-back.md) | Who pays when a server or a link is flooded, or a field is too long? | The transaction that does not fit. Nobody is closed for what others sent |

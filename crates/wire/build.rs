@@ -2,7 +2,7 @@
 
 const FILES: [&str; 4] = ["local.proto", "peer.proto", "record.proto", "store.proto"];
 const SHOWN_AS_JSON: &str =
-    "Summary CopyAside ClosedServer Branch Member Subordinate Lock Claim Stream Process Slow";
+    "Summary CopyAside ClosedServer Branch Member Subordinate Lock Claim Stream Process Slow Delay";
 const ENUMS_AS_WORDS: [(&str, &str); 4] = [
     ("Branch.phase", "Phase"),
     ("Branch.vote", "crate::Vote"),

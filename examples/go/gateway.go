@@ -132,11 +132,20 @@ func (g Gateway) post(path string, header http.Header, body Fields, answer any) 
 type Txn struct {
 	Handle, ID string
 	Age        uint64
+	CalledBy   *Identity `json:"called_by"` // These three are for a handler.
+	OwnedBy    *Identity `json:"owned_by"`
+	ReadOnly   bool      `json:"read_only"`
 	gateway    Gateway
 	abort      atomic.Pointer[Problem]
 	answered   atomic.Int64
 	sent       atomic.Int64
 	underWay   atomic.Int64
+}
+
+// Identity is a process, as the daemon of its host vouches for it.
+type Identity struct {
+	User, Server string
+	UID, Host    uint32
 }
 
 // Send sends an operation, such as "get" or "put". After a lost response all others fail.

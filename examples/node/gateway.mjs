@@ -15,6 +15,7 @@ const STATUSES = new Map([
 ]);
 
 /** @typedef {string | {base64: string}} Data */
+/** @typedef {{user: string, uid: number, host: number, server: string | null}} Identity */
 
 /** The gateway's error. A handler throws one with `error: "rejected"` to turn its call down. */
 export class Problem extends Error {
@@ -91,8 +92,15 @@ export class Txn {
   isRetried = false;
   mayHaveCommitted = false;
 
-  /** @param {{handle: string, id: string}} opened */
-  constructor({ handle, id }) {
+  /**
+   * A handler is also told who calls, who owns the transaction, and whether it may only read.
+   * @param {{handle: string, id: string, called_by?: Identity | null, owned_by?: Identity | null,
+   *   read_only?: boolean}} opened
+   */
+  constructor({ handle, id, called_by = null, owned_by = null, read_only = false }) {
+    this.calledBy = called_by;
+    this.ownedBy = owned_by;
+    this.isReadOnly = read_only;
     this.path = `transactions/${handle}`;
     this.id = id;
   }

@@ -869,6 +869,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A replacement let the small side of a cut give out a host's id, or reopen a log, a second time](replacement-made-up-a-majority.md) | fixed |
 | S2 | [One report of waits could stall its daemon, or kill those of other hosts](report-stops-daemons.md) | fixed |
 |  | [`backup` reports a PostgreSQL restore point that a crash of the database then erases](reported-restore-point-is-not-durable.md) | fixed |
+|  | [A client that was admitted for reports could write through any service](reporting-user-could-write.md) | fixed |
 |  | [`rescue` says that a log "has every commit", although its store loses acknowledged commits](rescue-calls-a-log-with-a-gap-whole.md) | fixed |
 |  | [A rescue forgot that its cluster had been restored from a backup](rescue-forgets-a-restore.md) | fixed |
 |  | [A rescue failed if the last force had reached only the mirror](rescue-ignored-the-mirror.md) | fixed |

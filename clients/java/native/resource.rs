@@ -93,7 +93,8 @@ impl Resource {
             Ok(())
         };
         let opened = timeout(OPEN_TIME_MAX, opened).await;
-        opened.map_err(|_| Error::Disconnected("its host is not open".into()))??;
+        let why = "its host is not open, or another process still has its name";
+        opened.map_err(|_| Error::Disconnected(why.into()))??;
         Ok((resource, task))
     }
 

@@ -189,8 +189,8 @@ async def test_a_one_phase_server_hears_the_end(
 @pytest.mark.anyio
 async def test_serve_gives_up_where_it_could_only_do_harm(cluster: Cluster) -> None:
     socket = cluster.socket(1)
-    with pytest.raises(amalgam.Refused, match="already"):
-        await store.serve("inventory", bank, socket=socket)
+    with pytest.raises(amalgam.Refused, match="at most 128 bytes"):
+        await store.serve("x" * 200, bank, socket=socket)
     cluster.serve(1, "bank")
     async with AsyncHost(socket) as host:
         await once_async(host, 1, "bank", "add a 1")

@@ -65,7 +65,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn serve(args: Args) -> Result<ExitCode> {
-    let listener = args.listener().await;
+    let listener = crate::address::when_free(&args.listen, async || args.listener().await).await;
     let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
     let kinds = [
         (args.store, ServiceKind::Store(Recoverable)),

@@ -7,7 +7,7 @@ use clap_complete::Shell;
 
 /// A command that is named nowhere here goes in the section that names none.
 const SECTIONS: [(&str, &str); 4] = [
-    ("See inside a cluster", "status top txns txn slow waits deadlocks outcome log"),
+    ("See inside a cluster", "status services top txns txn slow waits deadlocks outcome log"),
     ("Set up and run one", ""),
     ("Try it on this machine", "demo orders up down shell"),
     (

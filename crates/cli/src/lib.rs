@@ -5,6 +5,7 @@
 #[macro_use]
 extern crate anstream;
 
+mod address;
 mod gateway;
 mod help;
 mod inspect;
@@ -41,6 +42,8 @@ enum Command {
     Shell(shell::Args),
     /// Show the hosts and their replica groups, the troubled ones first
     Status(inspect::status::Args),
+    /// List every server with its host, state and size; exits 1 if one is missing
+    Services(inspect::services::Args),
     /// Watch the rate, p99, aborts, forces, the hottest keys and the longest waits
     Top(inspect::top::Args),
     /// List the transactions in flight and in doubt, oldest first
@@ -109,6 +112,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Shell(args) => shell::run(args),
         Command::Status(args) => inspect::exit_code(inspect::status::run(args)),
+        Command::Services(args) => inspect::exit_code(inspect::services::run(args)),
         Command::Top(args) => inspect::exit_code(inspect::top::run(args)),
         Command::Txns(args) => inspect::exit_code(inspect::txns::run(args)),
         Command::Txn(args) => inspect::exit_code(inspect::txn::run(args)),

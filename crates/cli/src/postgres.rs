@@ -92,7 +92,8 @@ async fn serve(args: Args) -> Result<()> {
     if args.release {
         return Ok(amalgam_postgres::release(&args.socket, &args.name, database).await?);
     }
-    let (listener, timeout) = (args.listener().await?, Duration::from_secs(args.timeout));
+    let listener = crate::address::when_free(&args.listen, async || args.listener().await).await?;
+    let timeout = Duration::from_secs(args.timeout);
     match proxy::serve(&args.socket, &args.name, database, listener, timeout).await? {}
 }
 

@@ -97,7 +97,7 @@ impl Inspector {
         self.slow.push_back((now, Slow { owner: self.process(owner), abort, ..slow }));
     }
 
-    fn process(&self, session: Option<SessionId>) -> Option<Process> {
+    pub fn process(&self, session: Option<SessionId>) -> Option<Process> {
         self.processes.get(&session?.connection()).copied()
     }
 
@@ -197,18 +197,20 @@ impl Inspector {
         Time(self.rested_at.0.saturating_sub((Time(0) + REST_OWED_MAX).0))
     }
 
-    /// The next answer and who gets it, unless this host must rest first.
+    /// Who gets the next answer, whether that is to list the servers, and the rest of it, unless this host must rest first.
     pub fn answer_next(
         &mut self,
         cx: &Context,
         txns: &Table,
         waits: &Detector,
-    ) -> Option<(HostId, Answered)> {
+    ) -> Option<(HostId, bool, Answered)> {
         if cx.now < self.answer_at() {
             return None;
         }
         let (asker, mut questions) = self.askers.pop_front()?;
-        let answer = self.answer(cx, txns, waits, questions.pop_front()?);
+        let asked = questions.pop_front()?;
+        let wants_servers = asked.question.servers();
+        let answer = self.answer(cx, txns, waits, asked);
         if !questions.is_empty() {
             self.askers.push_back((asker, questions));
         }
@@ -216,7 +218,7 @@ impl Inspector {
         let rest = REST_PER_ENTRY * entries as u32
             + REST_PER_KIB * answer.encoded_len().div_ceil(1024) as u32;
         self.rested_at = self.rested_at.max(cx.now) + rest;
-        Some((asker, answer))
+        Some((asker, wants_servers, answer))
     }
 
     fn answer(&self, cx: &Context, txns: &Table, waits: &Detector, asked: Asked) -> Answered {
@@ -231,6 +233,9 @@ impl Inspector {
             let birth = branch.txn.birth;
             branch.birth_group = [&[birth], cx.replicas.guardians(birth)].concat();
             branch.owner = self.process(txns.last_owner(branch.txn));
+        }
+        if question.delays() {
+            report.long_calls = cx.observer.long_calls.longest_of(&question.about);
         }
         if question.slow() {
             let dated =

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use amalgam_wire::{Abort, HostId, Traceparent, TxnId, inspect::ServiceFigures};
+use amalgam_wire::{Abort, Delays, HostId, Traceparent, TxnId, inspect::ServiceFigures};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -54,6 +54,7 @@ pub enum Operation {
 pub(crate) struct Observer {
     services: FxHashMap<ServerId, ServiceFigures>,
     spans: Vec<Span>,
+    pub long_calls: Delays,
 }
 
 impl Observer {

@@ -126,7 +126,9 @@ impl Rights {
                      upgrade the caller's host"
                 ));
             }
-            (Some(_), Some(who)) if self.is_own(server, who) || is_for_admins(payload) => true,
+            (Some(_), Some(who)) if self.is_own(server, who) || is_for_admins(server, payload) => {
+                true
+            }
             (Some((listed, callers)), Some(who)) => match callers.may_write(who) {
                 Some(may_write) => may_write,
                 None => {
@@ -152,9 +154,11 @@ impl Rights {
     }
 }
 
-/// The caller's daemon lets only admins and the store's own user make such a request.
-fn is_for_admins(payload: &[u8]) -> bool {
-    let request = payload.strip_prefix(STORE_REQUEST_PREFIX).map(StoreRequest::decode);
+/// The caller's daemon lets only admins and the store's own user make such a request. Any server but a store
+/// would pass it to its handler.
+fn is_for_admins(server: &Server, payload: &[u8]) -> bool {
+    let request = payload.strip_prefix(STORE_REQUEST_PREFIX).filter(|_| server.gives_snapshots);
+    let request = request.map(StoreRequest::decode);
     let kind = request.and_then(|it| it.ok()?.kind);
     matches!(kind, Some(Kind::Fetch(_) | Kind::Acknowledge(_) | Kind::Read(_)))
 }

@@ -37,7 +37,7 @@ impl Probe {
         SocketPath::new(path)
             .and_then(|short| probe.socket.connect(&SockAddr::unix(short.as_path())?))
             .with_context(|| format!("no daemon listens at {}", path.display()))?;
-        match probe.ask(Hello { version: VERSION, hides_ids: Some(true) })? {
+        match probe.ask(Hello { version: VERSION, hides_ids: Some(true), waits_for_name: None })? {
             Notice::Welcome(welcome) => {
                 let first_term = welcome.restored_in().max(welcome.rescued_in());
                 Ok(Self { host: welcome.host, hosts: welcome.hosts, first_term, ..probe })

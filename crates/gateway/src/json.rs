@@ -69,6 +69,12 @@ pub enum Data {
 }
 
 impl Data {
+    /// About how long it is in a body.
+    pub fn bytes(&self) -> usize {
+        let (Self::Text(text) | Self::Binary { base64: text }) = self;
+        text.len()
+    }
+
     pub fn decode(self) -> amalgam::Result<Bytes> {
         match self {
             Self::Text(text) => Ok(text.into()),

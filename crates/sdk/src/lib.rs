@@ -32,6 +32,7 @@ mod owner;
 pub mod server;
 pub mod snapshot;
 pub mod store;
+pub mod testing;
 mod token;
 
 pub use amalgam_wire::{
@@ -64,6 +65,11 @@ struct Guide;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/hot-keys.md")]
 struct HotKeys;
+
+/// Has the tests compile the code of the page on testing.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/testing.md")]
+struct Testing;
 
 /// Has the tests compile the tutorial's code.
 #[cfg(doctest)]

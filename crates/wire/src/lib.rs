@@ -7,6 +7,7 @@ mod bucket;
 mod claim;
 mod commit;
 mod decrees;
+mod delays;
 pub mod flows;
 pub mod frame;
 mod histogram;
@@ -25,6 +26,7 @@ pub use bounds::{
     PLAN_BYTES_MAX, PLAN_CALLS_MAX, TEXT_BYTES_MAX,
 };
 pub use bucket::Bucket;
+pub use delays::Delays;
 pub use id::{ParseIdError, plain_name};
 pub use marks::Marks;
 pub use shares::{Share, Shares};
@@ -118,6 +120,8 @@ generated!(
     /// Between the replicas of one host's log.
     pub replica: group_message::Body, frame::Content, reopening_order::Step
 );
+/// Begins the refusal of an Attach that could [wait](local::Hello::waits_for_name).
+pub const NAME_IS_HELD: &str = "another process is already the server";
 /// A call whose payload begins so is one of the requests in [`store`].
 pub const STORE_REQUEST_PREFIX: &[u8] = b"\xffamalgam\xff?";
 /// A reply that begins so is a store's own answer to such a request.

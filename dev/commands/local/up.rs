@@ -25,6 +25,8 @@ use nix::{
 };
 
 const HOSTS_DEFAULT: u32 = 5;
+/// Keeps the examples out of a cluster when it is started again.
+const EMPTY_FILE: &str = "up.empty";
 const PID_FILE: &str = "up.pid";
 
 #[derive(clap::Args)]
@@ -44,6 +46,12 @@ pub struct Up {
     /// Stay, and stop the cluster on Ctrl-C
     #[arg(long)]
     foreground: bool,
+    /// Start no services, now or later, so that all names are free for your own
+    #[arg(long)]
+    empty: bool,
+    /// With --foreground: also stop when standard input ends, as it does when a test dies
+    #[arg(long, requires = "foreground")]
+    until_input_ends: bool,
 }
 
 #[derive(clap::Args)]
@@ -99,6 +107,9 @@ fn own_cluster(args: Up) -> Result<ExitCode> {
         false => freight::SERVICES.join(", "),
     };
     let cluster = LocalCluster::start(spec)?;
+    if args.empty {
+        fs::write(args.dir.join(EMPTY_FILE), "")?;
+    }
     let stop = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
     stop.thread_block()?;
 
@@ -106,6 +117,12 @@ fn own_cluster(args: Up) -> Result<ExitCode> {
     println!("Up in {}: {hosts} with {services}.", args.dir.display());
     println!("{}", explain_replicas(cluster.status(cluster.hosts()[0])?.replicas));
     println!("Next: `amalgam shell`, `amalgam status` or `amalgam down`.\n");
+    if args.until_input_ends {
+        std::thread::spawn(|| {
+            _ = io::copy(&mut io::stdin(), &mut io::sink());
+            signal::kill(Pid::this(), Signal::SIGTERM)
+        });
+    }
     stop.wait()?;
     Ok(ExitCode::SUCCESS)
 }
@@ -156,6 +173,9 @@ fn spec(args: &Up) -> Result<Spec> {
         }
     } else {
         args.replicas.map_or(Ok(()), setup::ensure_offered)?;
+    }
+    if args.empty || args.dir.join(EMPTY_FILE).exists() {
+        return Ok(spec);
     }
     Ok(freight::SERVICES.iter().fold(spec, |spec, name| spec.service(name, ["freight", name])))
 }

@@ -154,7 +154,7 @@ impl Cluster {
             self.last_session += 1;
             let session = SessionId(self.last_session);
             let requests = [
-                Hello { version: VERSION, hides_ids: Some(true) }.into(),
+                Hello { version: VERSION, hides_ids: Some(true), waits_for_name: None }.into(),
                 TakeOver { tag: 1, token }.into(),
             ];
             self.inputs.extend(requests.map(|it| (host, Input::Request(session, it))));
@@ -188,7 +188,10 @@ impl Cluster {
         self.last_session += 1;
         let connection = (host, SessionId(self.last_session));
         self.unread.insert(connection.1, VecDeque::new());
-        self.ask(connection, Hello { version: VERSION, hides_ids: Some(true) });
+        self.ask(
+            connection,
+            Hello { version: VERSION, hides_ids: Some(true), waits_for_name: None },
+        );
         connection
     }
 
@@ -236,8 +239,10 @@ impl Cluster {
     fn tend(&mut self, host: HostId, place: usize, may_begin: bool) {
         let (session, process) = self.processes.entry((host, place)).or_insert_with(|| {
             self.last_session += 1;
-            let (session, hello) =
-                (SessionId(self.last_session), Hello { version: VERSION, hides_ids: Some(true) });
+            let (session, hello) = (
+                SessionId(self.last_session),
+                Hello { version: VERSION, hides_ids: Some(true), waits_for_name: None },
+            );
             self.inputs.push_back((host, Input::Request(session, hello.into())));
             (session, Process::new(&mut self.rng, place))
         });

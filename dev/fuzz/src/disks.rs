@@ -242,7 +242,7 @@ fn start_on(records: Vec<Record>) -> Option<Fatal> {
 
     let mut host = Host::recover(config, &mut disk, Time(0), 0).unwrap();
     let mut requests = [
-        Request::from(Hello { version: VERSION, hides_ids: Some(true) }),
+        Request::from(Hello { version: VERSION, hides_ids: Some(true), waits_for_name: None }),
         Attach { name: "disk".into(), ..Attach::default() }.into(),
         Write::default().into(),
     ]

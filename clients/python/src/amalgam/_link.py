@@ -134,7 +134,7 @@ class Link(asyncio.Protocol):
         self.closed: asyncio.Future[Exception] = self.loop.create_future()
 
     @classmethod
-    async def open(cls, path: str) -> Self:
+    async def open(cls, path: str, *, waits_for_name: bool = False) -> Self:
         link = cls()
         welcomed = link._questions[0]
         try:
@@ -146,7 +146,7 @@ class Link(asyncio.Protocol):
         except OSError as error:
             raise Disconnected(f"{path}: {error}") from None
         try:
-            link.send(local.Hello(version=VERSION, hides_ids=True))
+            link.send(local.Hello(version=VERSION, hides_ids=True, waits_for_name=waits_for_name))
             link.welcome = await answer(welcomed)
         except BaseException:
             link.close()

@@ -23,7 +23,11 @@ const PAUSE: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 pub struct Args {
     /// The transaction's id, such as 3.1.207
-    txn: TxnId,
+    #[arg(required_unless_present = "next_commit")]
+    txn: Option<TxnId>,
+    /// For tests: abort the next transaction that asks this host to commit, so that its owner tries again
+    #[arg(long, conflicts_with_all = ["txn", "json"])]
+    next_commit: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -31,11 +35,21 @@ pub struct Args {
     daemons: Daemons,
 }
 
-pub fn run(Args { txn: named, json, daemons }: Args) -> Result<bool> {
+pub fn run(Args { txn, json, daemons, .. }: Args) -> Result<bool> {
     let (mut probe, began) = (outcome::connect(&daemons, None)?, Instant::now());
+    let Some(named) = txn else {
+        let next = Terminate { tag: 1, is_next_commit: Some(true), ..Terminate::default() };
+        return match probe.ask(next)? {
+            Notice::Known(_) => {
+                text::print(&format!("The next commit on host {} will abort.", probe.host()))?;
+                Ok(true)
+            }
+            other => unexpected(other),
+        };
+    };
     let mut txn = named;
     let outcome = loop {
-        let outcome = match probe.ask(Terminate { tag: 1, txn })? {
+        let outcome = match probe.ask(Terminate { tag: 1, txn, is_next_commit: None })? {
             Notice::Known(it) => it.outcome(),
             other => return unexpected(other),
         };

@@ -9,6 +9,7 @@ mod groups;
 pub mod log;
 mod machines;
 pub mod outcome;
+pub mod services;
 pub mod slow;
 pub mod status;
 mod survey;

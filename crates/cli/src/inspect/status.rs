@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::{
     groups::{Group, groups, has_hung_disk},
-    machines,
+    machines, services,
     survey::{Reach, Survey},
     txns,
 };
@@ -34,6 +34,8 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    excused: services::Excused,
+    #[command(flatten)]
     reach: Reach,
 }
 
@@ -43,6 +45,7 @@ struct Status<'a> {
     hosts: Vec<Host<'a>>,
     groups: Vec<Group>,
     in_doubt: Vec<txns::Row>,
+    missing_servers: Vec<services::Row>,
 }
 
 #[derive(Serialize)]
@@ -70,8 +73,9 @@ enum State {
 pub fn run(args: Args) -> Result<bool> {
     let (figures, oldest) = (args.json, ROWS_MAX as u32 + 1);
     let question = Question { figures, oldest, in_doubt: true, locks: true, ..Default::default() };
-    let survey = args.reach.survey(&question)?;
+    let survey = args.reach.survey(&Question { servers: Some(true), ..question })?;
     let mut status = Status::of(&survey);
+    status.note_missing(services::rows(&survey, &args.excused));
     let members = args.reach.daemons.cluster().map(|cluster| cluster.hosts).unwrap_or_default();
     for host in &mut status.hosts {
         host.address = members.get(host.host as usize).map(|member| member.address.to_string());
@@ -81,6 +85,7 @@ pub fn run(args: Args) -> Result<bool> {
         && (survey.reports.values().flat_map(|report| &report.summary.copies_aside))
             .all(|copy| copy.excess.is_none())
         && !survey.reports.values().any(|it| has_hung_disk(&it.summary) || it.summary.disk_full)
+        && status.missing_servers.is_empty()
         && status.groups.iter().all(|group| group.spare >= 0);
     if args.json {
         text::print_json(&status)?;
@@ -104,12 +109,25 @@ impl<'a> Status<'a> {
         let mut in_doubt = txns::rows(survey);
         in_doubt.retain(|row| row.in_doubt_ms >= Some(DOUBT_SHOWN_MS));
         let groups = groups(survey).into_values().collect();
-        Self { seen_from: survey.through, hosts, groups, in_doubt }
+        Self { seen_from: survey.through, hosts, groups, in_doubt, missing_servers: Vec::new() }
+    }
+
+    fn note_missing(&mut self, mut servers: Vec<services::Row>) {
+        servers.retain(|it| it.state == services::State::Missing);
+        for host in &mut self.hosts {
+            let own = servers.iter().filter(|it| it.host == host.host);
+            let names = text::list(own.map(|it| text::name(&it.server)));
+            host.notes.extend((!names.is_empty()).then(|| format!("no process runs {names}")));
+        }
+        self.missing_servers = servers;
     }
 
     fn tables(&self, survey: &Survey, rows_max: usize, width: usize) -> Result<String> {
         let mut out = self.headline(survey)?;
         self.hosts_table(rows_max, width, &mut out)?;
+        if !self.missing_servers.is_empty() {
+            writeln!(out, "{}", services::ADVICE)?;
+        }
         self.closed_servers_table(rows_max, &mut out)?;
         self.groups_table(rows_max, &mut out)?;
         if !self.in_doubt.is_empty() {

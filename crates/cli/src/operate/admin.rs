@@ -42,6 +42,11 @@ fn reload_one(socket: &Path) -> Result<()> {
     for name in reloaded.unknown {
         eprintln!("Warning: this machine has no {name}, so that entry admits nobody.");
     }
+    for name in reloaded.unknown_servers {
+        eprintln!(
+            "Warning: no server {name:?} has run on this host, so its [access.calls] guards nothing yet."
+        );
+    }
     Ok(())
 }
 

@@ -297,6 +297,23 @@ fn really_different_users_get_only_what_they_are_given() {
     assert_says(said(member_of_the_group, &outcome), "aborted");
     assert_says(said(admin, "./amalgam reload"), "Reloaded");
 
+    let allow = |tables: &str| {
+        let text = fs::read_to_string(&config).unwrap();
+        fs::write(&config, format!("{}# calls\n{tables}", text.split("# calls").next().unwrap()))
+            .unwrap();
+        assert_says(said(admin, "./amalgam reload"), "Reloaded");
+    };
+    fs::write(path("balance"), "call 0 billing balance acme").unwrap();
+    let balance = "./amalgam shell balance --socket host-0/socket";
+    allow(&format!("calls.billing.readers = [\"{client}\"]"));
+    assert_says(said(member_of_the_group, balance), "user 61006 of host 0 may not call");
+    assert_says(said(client, deposit), "may only read");
+    assert_eq!(said(client, balance), "7\n");
+    allow(&format!("readers = [\"{member_of_the_group}\", \"{watcher}\"]"));
+    assert_says(said(member_of_the_group, deposit), "may only read");
+    assert_eq!(said(watcher, balance), "7\n");
+    allow("");
+
     drop(billing);
     assert_says(said(client, "./amalgam freight billing"), "does not give billing to user 61002");
     assert_says(said(client, "./amalgam freight names"), "does not give names to user 61002");

@@ -43,7 +43,9 @@ fn a_bad_frame_ends_its_own_session_and_no_other() {
         assert_thrown_out(offender.probe, why);
     }
     let mut from_the_future = cluster.probe(0);
-    from_the_future.send(Hello { version: 99, hides_ids: Some(true) }).unwrap();
+    from_the_future
+        .send(Hello { version: 99, hides_ids: Some(true), waits_for_name: None })
+        .unwrap();
     assert_thrown_out(from_the_future, "version");
 
     bystander.commit().unwrap();

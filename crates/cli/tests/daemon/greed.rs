@@ -153,7 +153,11 @@ fn a_client_that_never_reads() {
     cluster.set_policy("[limits]\nconnection.buffer_mib = 1");
     let mut deaf = cluster.probe(0);
     // Each is answered by 10 bytes: far too few in all for the bound that links have too.
-    let hellos = frames((0..1000).map(|_| Hello { version: 1, hides_ids: Some(true) }));
+    let hellos = frames((0..1000).map(|_| Hello {
+        version: 1,
+        hides_ids: Some(true),
+        waits_for_name: None,
+    }));
     assert!((0..2000).any(|_| deaf.send_bytes(&hellos).is_err()));
     assert_others_commit(&cluster);
 }

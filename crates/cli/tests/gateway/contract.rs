@@ -97,6 +97,7 @@ async fn use_store(call: &Handle<'_>) {
         ("scan", json!({"after": "a/2"}), page(&[json!({"key": "b", "value": null})], true)),
         ("delete", json!({"key": "b"}), json!({})),
         ("get", json!({"key": "b"}), json!({"value": null})),
+        ("batch", json!({"operations": []}), json!({"results": []})),
         ("publish", json!({"topic": "booked", "event": "a/1"}), json!({})),
     ] {
         assert_eq!(call.ok(operation, body).await, answer, "{operation}");

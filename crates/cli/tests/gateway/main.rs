@@ -1,5 +1,6 @@
 //! `amalgam gateway`, against real daemons. The conformance suite has the cases that it shares with the SDKs.
 
+mod batches;
 mod client;
 mod contract;
 mod examples;
@@ -8,8 +9,11 @@ mod faults;
 #[expect(dead_code, reason = "the SDK's tests use the rest")]
 mod fleet;
 mod loose_ends;
+#[path = "../shared/policy.rs"]
+mod policy;
 mod process;
 mod refusals;
+mod rights;
 #[path = "../sdk/slow_socket.rs"]
 mod slow_socket;
 mod tokens;

@@ -18,6 +18,8 @@ mod mixed_trees;
 mod moves;
 mod outsiders;
 mod pairs;
+#[path = "../shared/policy.rs"]
+mod policy;
 mod promotions;
 mod proxy;
 mod queues;

@@ -152,13 +152,6 @@ async fn nothing_waits_for_ever_for_a_daemon_that_stands_still() {
 }
 
 #[tokio::test]
-async fn a_second_server_of_one_name_is_told_so() {
-    let fleet = Fleet::start(&["inventory"]).await;
-    let Err(error) = freight::serve(&fleet.cluster.socket(1), "inventory").await;
-    assert!(matches!(error, Error::Refused(why) if why.contains("already")));
-}
-
-#[tokio::test]
 async fn work_that_fails_without_the_daemons_knowledge_is_not_run_again_at_once() {
     let fleet = Fleet::start(&[]).await;
     let host = fleet.hosts[0].with_patience(Duration::from_millis(500));

@@ -16,7 +16,7 @@ use crate::fleet::{Fleet, LIMIT, amalgam, eventually, obey};
 
 impl Fleet {
     /// What the command has printed, or its error.
-    async fn operate(&self, command: &str) -> Result<String, String> {
+    pub async fn operate(&self, command: &str) -> Result<String, String> {
         let mut command = amalgam(&Vec::from_iter(command.split(' ')));
         let output = command.arg("--dir").arg(self.cluster.directory()).output().await.unwrap();
         let [out, error] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());

@@ -5,6 +5,7 @@ mod lost_terms;
 mod opening;
 mod plans;
 mod planted;
+mod roll;
 mod route;
 mod services;
 mod status;
@@ -53,6 +54,8 @@ pub struct Host {
     routes: Routes,
     /// Further processes of a named service, which wait until its name is free.
     spares: Vec<(SessionId, Attach)>,
+    /// Those that have asked to wait like that, whatever their service.
+    patient_sessions: std::collections::BTreeSet<SessionId>,
     stopping: Stopping,
     lost_terms: LostTerms,
     admission: Admission,
@@ -100,6 +103,7 @@ impl Host {
             transfers: Transfers::default(),
             routes: Routes::default(),
             spares: Vec::new(),
+            patient_sessions: Default::default(),
             stopping: Stopping::default(),
             lost_terms: LostTerms::default(),
             admission: Admission::new(seed),

@@ -183,7 +183,7 @@ impl Host {
                 let host = service.map_or(ask.host, |it| it.first);
                 cx.notify(session, FirstHost { tag: ask.tag, host });
             }
-            Request::Terminate(Terminate { tag, txn }) => {
+            Request::Terminate(Terminate { tag, txn, .. }) => {
                 if cx.config.placement.state(txn.birth).is_some_and(|it| it != State::Removed) {
                     let detail = format!("an operator on host {} aborted it", cx.config.host);
                     cx.send(

@@ -86,15 +86,16 @@ impl Host {
         }
     }
 
-    /// A second process of a named service waits for the name, where that of any other server is refused.
+    /// A second process waits for the name if it has asked to, or is of a named service. Any other is refused.
     pub(super) fn attach(&mut self, session: SessionId, attach: Attach) {
         let cx = &mut self.cx;
         let holder = cx.servers.named(&attach.name).map(|it| &cx.servers[it]);
-        let is_named = cx.config.placement.service_at(cx.config.host, &attach.name).is_some();
+        let waits = self.patient_sessions.contains(&session)
+            || cx.config.placement.service_at(cx.config.host, &attach.name).is_some();
         if self.spares.iter().any(|(spare, _)| *spare == session) {
             cx.refuse(session, attach.tag, "this connection is already a server");
         } else if cx.servers.of(session).is_none()
-            && holder.is_some_and(|it| it.is_held() && (is_named || it.duty != Duty::Plain))
+            && holder.is_some_and(|it| it.is_held() && (waits || it.duty != Duty::Plain))
         {
             self.spares.push((session, attach));
         } else {
@@ -102,7 +103,13 @@ impl Host {
         }
     }
 
+    /// This session's Attach is to wait while another process holds the name.
+    pub fn let_wait_for_name(&mut self, session: SessionId) {
+        self.patient_sessions.insert(session);
+    }
+
     pub(super) fn offer_names_to_spares(&mut self, gone: SessionId) {
+        self.patient_sessions.remove(&gone);
         let spares = std::mem::take(&mut self.spares).into_iter();
         for (spare, attach) in spares.filter(|(it, _)| *it != gone) {
             self.attach(spare, attach);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use amalgam_wire::{HostId, TxnId, fleet::ServiceState, local::Status};
+use amalgam_wire::{Abort, HostId, Reason, TxnId, fleet::ServiceState, local::Status};
 
 use super::Host;
 use crate::{
@@ -142,13 +142,24 @@ impl Host {
     }
 
     pub(super) fn answer_inspectors(&mut self) {
-        let Self { cx, inspector, txns, detector, fencing, .. } = self;
-        inspector.flush(cx);
-        while let Some((to, mut answer)) = inspector.answer_next(cx, txns.table(), detector) {
-            answer.report.summary.awaited_groups = fencing.awaited();
-            answer.report.summary.takes_no_calls = Some(txns.intake() == crate::Intake::Nothing);
-            cx.send(to, answer);
+        self.inspector.flush(&mut self.cx);
+        while let Some((to, wants_servers, mut answer)) =
+            self.inspector.answer_next(&self.cx, self.txns.table(), &self.detector)
+        {
+            let report = &mut answer.report;
+            report.summary.awaited_groups = self.fencing.awaited();
+            report.summary.takes_no_calls = Some(self.txns.intake() == crate::Intake::Nothing);
+            if wants_servers {
+                report.servers = self.describe_servers();
+            }
+            self.cx.send(to, answer);
         }
+    }
+
+    /// Aborts a transaction of this host in a way that its owner tries again.
+    pub fn force_retry(&mut self, txn: TxnId) {
+        let abort = Abort::new(Reason::Conflict, "an admin has asked for a retry");
+        self.txns.fail(&mut self.cx.for_txns(), txn, abort);
     }
 
     /// A session that says hello is this local user's.

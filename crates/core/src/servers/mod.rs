@@ -183,13 +183,13 @@ impl Server {
     }
 
     /// Whether a process is about to take calls here, so that they had better wait than fail. That is so while its
-    /// service is taken over, and after this host has told it to start again. The latter has `patience` to attach.
+    /// service or its name is taken over, and after this host has told it to start again. The latter has `patience` to attach.
     pub fn is_expected(&self, now: Time, patience: Duration) -> bool {
         let is_restarting =
             self.evicted_at.is_some_and(|at| self.is_held() || now.since(at) < patience);
         match self.duty {
             _ if self.ready().is_some() => false,
-            Duty::Plain => is_restarting,
+            Duty::Plain => is_restarting || self.was_spare,
             Duty::Claiming | Duty::Serving => is_restarting || self.is_held(),
             Duty::Standby | Duty::Draining => false,
         }
@@ -272,7 +272,7 @@ impl Servers {
         let id = self.intern(name);
         let server = &mut self.servers[id.0];
         let Presence::Absent = server.presence else {
-            return Err(format!("another process is already the server {name:?}"));
+            return Err(format!("{} {name:?}", amalgam_wire::NAME_IS_HELD));
         };
         (server.style, server.ends_can_wait) = (attach.style(), attach.ends_can_wait());
         (server.can_bequeath, server.can_interrupt) =

@@ -257,7 +257,13 @@ impl Streams {
         let prepares_outside =
             (cx.servers[id].style == Style::TwoPhase && !coordinator_log).then_some(true);
         if !self.seizures.contains(&session) {
-            let enrolled = Enrolled { server, coordinator_log, marks_cuts, prepares_outside };
+            let enrolled = Enrolled {
+                server,
+                coordinator_log,
+                marks_cuts,
+                prepares_outside,
+                is_retired: None,
+            };
             cx.replicas.write(enrolled.into());
         }
         cx.servers.start_recovery(cx.now, id);
@@ -425,7 +431,8 @@ impl Streams {
         if is_retired {
             cx.replicas
                 .write(Restoring { server: server.clone(), first: lsn, source: None }.into());
-            cx.replicas.write(Enrolled { server, ..Enrolled::default() }.into());
+            cx.replicas
+                .write(Enrolled { server, is_retired: Some(true), ..Enrolled::default() }.into());
         }
         cx.out.count("checkpoints");
         Ok(())

@@ -3,7 +3,7 @@
 //! A span's id is a hash of its transaction, its host and the number of its call. A callee knows all three of its
 //! caller, so only the trace's id travels, and nothing is kept for a call.
 
-use amalgam_wire::{Abort, HostId, Traceparent, TxnId, peer};
+use amalgam_wire::{Abort, Delays, HostId, Traceparent, TxnId, inspect::Delay, peer};
 use siphasher::sip::SipHasher13;
 
 use super::calls::{Call, Callee, Caller};
@@ -66,7 +66,12 @@ impl Observed {
     ) {
         let Observed { parent, first_server, more_servers, .. } = self;
         if let Callee::Server(server) = call.callee {
-            cx.observer.note_call(server, cx.now.since(call.since));
+            let took = cx.now.since(call.since);
+            cx.observer.note_call(server, took);
+            if took >= Delays::SHORTEST {
+                let (server, took_ms) = (cx.servers[server].name.clone(), took.as_millis() as u64);
+                cx.observer.long_calls.note(Delay { txn, server, took_ms, ..Delay::default() });
+            }
             if *first_server.get_or_insert(server) != server && !more_servers.contains(&server) {
                 more_servers.push(server);
             }

@@ -509,7 +509,10 @@ impl Stage {
 
     pub fn connect(&mut self, host: HostId, hides_ids: bool) -> Process {
         let process = Process { host, session: SessionId(self.fresh()), name: "" };
-        self.ask(process, local::Hello { version: VERSION, hides_ids: Some(hides_ids) });
+        self.ask(
+            process,
+            local::Hello { version: VERSION, hides_ids: Some(hides_ids), waits_for_name: None },
+        );
         hears!(self, process, Welcome);
         process
     }

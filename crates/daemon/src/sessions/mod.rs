@@ -60,6 +60,8 @@ pub struct Sessions {
     /// The config that it has just loaded, for the steward to take.
     pub reloaded: Option<amalgam_wire::fleet::ConfigCopy>,
     complaints: Complaints,
+    /// For a test of retries.
+    aborts_next_commit: bool,
     /// Kept for a while, or their hello would fail before they had read why they are refused.
     turned_away: VecDeque<Socket>,
     /// Those that may have a request in `received`. The next to be served is first.
@@ -131,6 +133,7 @@ impl Sessions {
             reloaded: None,
             reloader: Reloader::new(config),
             complaints: Complaints::default(),
+            aborts_next_commit: false,
             turned_away: VecDeque::new(),
             waiting: Vec::new(),
             due: Vec::new(),

@@ -3,7 +3,10 @@
 use amalgam_core::{Host, Input, Output, SessionId};
 use amalgam_wire::{
     Abort, Reason,
-    local::{Call, Cancel, Finished, Issue, Notice, Refused, Reloaded, Request, Write},
+    inspect::Presence,
+    local::{
+        Call, Cancel, Finished, Issue, Known, Notice, Refused, Reloaded, Request, Terminate, Write,
+    },
 };
 
 use super::{Hearing, Sessions};
@@ -171,6 +174,20 @@ impl Sessions {
             let (uid, name) = (session.client.identity.uid, format!("{:.128}", seize.name));
             tracing::warn!(uid, name, "an admin seizes a server's name, to retire it");
         }
+        match &request {
+            &Request::Terminate(Terminate { tag, is_next_commit: Some(true), .. }) => {
+                tracing::warn!("an admin asks to abort the next commit");
+                self.aborts_next_commit = true;
+                host.outbox().notify(id, Known { tag, ..Known::default() });
+                return Ok(());
+            }
+            Request::Commit(it) if self.aborts_next_commit && host.is_active(it.txn) => {
+                self.aborts_next_commit = false;
+                host.force_retry(it.txn);
+            }
+            Request::Hello(it) if it.waits_for_name() => host.let_wait_for_name(id),
+            _ => {}
+        }
         if let (Request::Terminate(it), Some(session)) = (&request, self.open.get(&id)) {
             tracing::warn!(uid = session.client.identity.uid, txn = %it.txn, "an admin asks to abort");
         }
@@ -201,7 +218,12 @@ impl Sessions {
             let unknown = config.map(|config| self.reload(config, host, turn));
             for (id, tag) in askers {
                 let answer: Notice = match &unknown {
-                    Ok(unknown) => Reloaded { tag, unknown: unknown.clone() }.into(),
+                    Ok(unknown) => {
+                        let servers = host.describe_servers().into_iter();
+                        let unseen = servers.filter(|it| it.presence() == Presence::Unseen);
+                        let unknown_servers = unseen.map(|it| it.name).collect();
+                        Reloaded { tag, unknown: unknown.clone(), unknown_servers }.into()
+                    }
                     Err(error) => Refused { tag, why: format!("{error:#}") }.into(),
                 };
                 host.outbox().notify(id, answer);

@@ -86,7 +86,10 @@ impl Options {
         while let Some((prefix, table)) = tables.pop() {
             for (key, value) in table {
                 match value {
-                    Value::Table(inner) => tables.push((format!("{prefix}{key}."), inner)),
+                    // A service's lists of callers count as one value, which may be empty.
+                    Value::Table(inner) if prefix != "access.calls." => {
+                        tables.push((format!("{prefix}{key}."), inner))
+                    }
                     _ => drop(keys.insert(format!("{prefix}{key}"), value.clone())),
                 }
             }
@@ -116,7 +119,8 @@ impl Options {
 
     /// Whether this key grants a right over other hosts' data, or weakens a safeguard of their logs.
     pub fn is_fleet_wide(key: &str) -> bool {
-        key.starts_with("access.") && !key.starts_with("access.services.")
+        let is_of_one_service = ["access.services.", "access.calls."].map(|it| key.starts_with(it));
+        key.starts_with("access.") && !is_of_one_service.contains(&true)
             || key == "settings.disks_are_never_restored"
     }
 
@@ -244,4 +248,11 @@ impl fmt::Display for Options {
             keys => f.write_str(keys),
         }
     }
+}
+
+#[test]
+fn lists_of_callers_are_carried_over_whole() {
+    let text = "[access.calls]\nclosed = {}\n'a.b' = { callers = ['web'], readers = ['*'] }";
+    let options = Options { table: text.parse().unwrap(), paths: Vec::new() };
+    assert_eq!(Options::from_keys(options.by_key()).table, options.table);
 }

@@ -176,6 +176,7 @@ impl Source {
         let report = probe.inspect(Question {
             figures: true,
             streams: true,
+            servers: Some(true),
             polls: Some(true),
             ..Default::default()
         })?;

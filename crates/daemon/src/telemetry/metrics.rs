@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, time::SystemTime};
 
 use amalgam_wire::{
     Reason,
-    inspect::{Figures, Histogram, Replica, Report, ServiceFigures, Stream},
+    inspect::{Figures, Histogram, Presence, Replica, Report, ServiceFigures, Stream},
 };
 use prometheus_client::{
     collector::Collector,
@@ -60,7 +60,7 @@ struct Scrape {
 
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let Report { summary: host, replicas, streams, figures, .. } = &self.report;
+        let Report { summary: host, replicas, streams, servers, figures, .. } = &self.report;
         let expiry = self.certificate_expires.duration_since(SystemTime::UNIX_EPOCH);
         let expiry = expiry.unwrap_or_default().as_secs_f64();
         let mut page = Page(encoder);
@@ -104,6 +104,11 @@ impl Collector for Scrape {
         page.begin("copies_with_excess", help, MetricType::Gauge)?.encode_gauge(&(lost as f64))?;
         page.replicas(replicas)?;
         page.streams(streams)?;
+        let known = servers.iter().filter(|it| it.presence() != Presence::Unseen).map(|it| {
+            let labels = [("server", it.name.clone()), ("service", it.service().into())];
+            (labels, (it.presence() == Presence::Running).into())
+        });
+        page.gauges("server_up", "Whether a server that is not retired takes calls here", known)?;
         page.counter(
             "log_lines_dropped",
             "Lines over their ration or unwritten",

@@ -22,6 +22,9 @@ impl Queues {
         let since = busy.iter().map(|busy| busy.since).min();
         report.summary.longest_wait_ms = since.map_or(0, |since| now.millis_since(since));
 
+        if question.delays() {
+            report.long_waits = self.long_waits.longest_of(&question.about);
+        }
         if question.busiest_locks {
             busy.sort_unstable_by_key(|busy| busy.since);
             let rest = BUSIEST.min(busy.len());
@@ -83,7 +86,7 @@ impl<'a> Busy<'a> {
 }
 
 impl QueueCopy {
-    fn since(&self, claim: &Claim) -> Time {
+    pub(super) fn since(&self, claim: &Claim) -> Time {
         self.places.get(&claim.id).map_or(self.opened, |&(_, since)| since)
     }
 }

@@ -3,6 +3,7 @@
 //! Servers choose all the numbers in a report. So nothing here is kept in a hash table, in which they could collide.
 
 mod inspect;
+mod long_waits;
 mod room;
 
 use std::{
@@ -11,7 +12,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, KEY_BYTES_MAX, Time, TxnId,
+    Delays, HostId, KEY_BYTES_MAX, Time, TxnId,
     deadlock::{Claim, Edge, Open, Queue, QueueId, Report, Seek, Sighting, Standing, change::Kind},
 };
 use bytes::Bytes;
@@ -54,6 +55,7 @@ pub(super) struct Queues {
     copies: BTreeMap<QueueId, QueueCopy>,
     waits: BTreeSet<(TxnId, ClaimId)>,
     room: Room,
+    long_waits: Delays,
 }
 
 /// What came of a report.
@@ -77,11 +79,13 @@ struct QueueCopy {
     opened: Time,
     /// When a wait was last granted.
     moved: Time,
+    former_holder: Option<long_waits::FormerHolder>,
 }
 
 impl Queues {
     pub fn new(host: HostId) -> Self {
-        Self { host, copies: BTreeMap::new(), waits: BTreeSet::new(), room: Room::default() }
+        let (copies, waits, room, long_waits) = Default::default();
+        Self { host, copies, waits, room, long_waits }
     }
 
     /// `age_of` knows the transactions that have called this server, and no others can wait there.
@@ -98,6 +102,7 @@ impl Queues {
         self.room.forget_old_counts(now);
         for change in changes {
             let id = QueueId { host: self.host, reporter, table, queue: change.queue };
+            self.note_ends(now, id, change.kind.as_ref());
             match change.kind {
                 Some(Kind::Open(open)) => self.open(now, id, server, open),
                 Some(Kind::Put(mut claim)) => {
@@ -277,8 +282,17 @@ impl Queues {
         }
         let key = Bytes::copy_from_slice(&key[..key.len().min(KEY_BYTES_MAX)]);
         let (server, (claims, places)) = (server.to_owned(), Default::default());
-        let copy =
-            QueueCopy { server, key, pool, claims, places, holders: 0, opened: now, moved: now };
+        let copy = QueueCopy {
+            server,
+            key,
+            pool,
+            claims,
+            places,
+            holders: 0,
+            opened: now,
+            moved: now,
+            former_holder: None,
+        };
         self.room.resize(id, 0, copy.size());
         self.copies.insert(id, copy);
     }

@@ -1,5 +1,6 @@
 //! The routes. Their doc comments and types also make the OpenAPI file.
 
+mod batch;
 mod calls;
 mod credential;
 mod handle;
@@ -89,6 +90,7 @@ pub fn router(gateway: Gateway) -> Router {
         .merge(calls::routes())
         .merge(servers::routes())
         .merge(store::routes())
+        .merge(batch::routes())
         .split_for_parts();
     Document.modify(&mut document);
     let unlisted = |status| Failure::refused(status, "/openapi.json lists the paths and methods");
@@ -135,7 +137,11 @@ struct Status {
 /// Say whether the gateway is ready.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(State(gateway): Shared) -> Response<Status> {
-    let is_open = gateway.host.status().await?.open;
+    let is_open = match gateway.host.status().await {
+        // Only an inspector is told whether its host is open.
+        Err(amalgam::Error::Refused(_)) => true,
+        status => status?.open,
+    };
     let mut services: BTreeMap<_, _> =
         gateway.services.iter().map(|(name, it)| (name.clone(), it.is_open())).collect();
     let is_joinable = services.remove("") == Some(true);

@@ -26,7 +26,7 @@ pub fn routes() -> Routes {
 }
 
 impl Handle {
-    async fn in_store<T, F>(&self, work: impl FnOnce(Access) -> F) -> Response<T>
+    pub async fn in_store<T, F>(&self, work: impl FnOnce(Access) -> F) -> Response<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -37,7 +37,7 @@ impl Handle {
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Get {
+pub struct Get {
     key: Data,
     /// Takes an exclusive lock in place of a shared one. Set it if you will write the key.
     #[serde(default)]
@@ -45,10 +45,10 @@ struct Get {
 }
 
 #[derive(Serialize, ToSchema)]
-struct Found {
+pub struct Found {
     /// Null if the key has no value.
     #[schema(required)]
-    value: Option<Data>,
+    pub value: Option<Data>,
 }
 
 fn readable(value: Option<Bytes>) -> Result<Found> {
@@ -66,16 +66,21 @@ fn too_long(len: usize) -> Error {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/get", params(InPath),
     request_body = Get, responses((status = OK, body = Found)))]
 async fn get(handle: Handle, Json(it): Json<Get>) -> Response<Found> {
-    let read = async |mut store: Access| match it.for_update {
-        true => readable(store.get_for_update(it.key.decode()?).await?),
-        false => readable(store.get(it.key.decode()?).await?),
-    };
-    handle.in_store(read).await
+    handle.in_store(|store| it.run(store)).await
+}
+
+impl Get {
+    pub async fn run(self, mut store: Access) -> Result<Found> {
+        match self.for_update {
+            true => readable(store.get_for_update(self.key.decode()?).await?),
+            false => readable(store.get(self.key.decode()?).await?),
+        }
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Slice {
+pub struct Slice {
     key: Data,
     offset: usize,
     #[schema(maximum = 1048576)]
@@ -86,18 +91,21 @@ struct Slice {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/get-slice", params(InPath),
     request_body = Slice, responses((status = OK, body = Found)))]
 async fn get_slice(handle: Handle, Json(it): Json<Slice>) -> Response<Found> {
-    let read = async |mut store: Access| match it.length {
-        ..=PAYLOAD_BYTES_MAX => {
-            readable(store.get_slice(it.key.decode()?, it.offset, it.length).await?)
+    handle.in_store(|store| it.run(store)).await
+}
+
+impl Slice {
+    pub async fn run(self, mut store: Access) -> Result<Found> {
+        if self.length > PAYLOAD_BYTES_MAX {
+            return Err(too_long(self.length));
         }
-        length => Err(too_long(length)),
-    };
-    handle.in_store(read).await
+        readable(store.get_slice(self.key.decode()?, self.offset, self.length).await?)
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Entry {
+pub struct Entry {
     key: Data,
     value: Data,
 }
@@ -106,21 +114,29 @@ struct Entry {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/put", params(InPath),
     request_body = Entry, responses((status = OK, body = Empty)))]
 async fn put(handle: Handle, Json(it): Json<Entry>) -> Response<Empty> {
-    let (key, value) = (it.key.decode()?, it.value.decode()?);
-    handle.in_store(async |mut store| store.put(key, value).await.map(|()| Empty {})).await
+    handle.in_store(|store| it.put(store)).await
 }
 
 /// Add bytes to the end of a value.
 #[utoipa::path(post, path = "/v1/transactions/{handle}/append", params(InPath),
     request_body = Entry, responses((status = OK, body = Empty)))]
 async fn append(handle: Handle, Json(it): Json<Entry>) -> Response<Empty> {
-    let (key, value) = (it.key.decode()?, it.value.decode()?);
-    handle.in_store(async |mut store| store.append(key, value).await.map(|()| Empty {})).await
+    handle.in_store(|store| it.append(store)).await
+}
+
+impl Entry {
+    pub async fn put(self, mut store: Access) -> Result<Empty> {
+        store.put(self.key.decode()?, self.value.decode()?).await.map(|()| Empty {})
+    }
+
+    pub async fn append(self, mut store: Access) -> Result<Empty> {
+        store.append(self.key.decode()?, self.value.decode()?).await.map(|()| Empty {})
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Delete {
+pub struct Delete {
     key: Data,
 }
 
@@ -128,12 +144,18 @@ struct Delete {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/delete", params(InPath),
     request_body = Delete, responses((status = OK, body = Empty)))]
 async fn delete(handle: Handle, Json(it): Json<Delete>) -> Response<Empty> {
-    handle.in_store(async |mut store| store.delete(it.key.decode()?).await.map(|()| Empty {})).await
+    handle.in_store(|store| it.run(store)).await
+}
+
+impl Delete {
+    pub async fn run(self, mut store: Access) -> Result<Empty> {
+        store.delete(self.key.decode()?).await.map(|()| Empty {})
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Add {
+pub struct Add {
     key: Data,
     delta: Integer,
     min: Option<Integer>,
@@ -141,21 +163,24 @@ struct Add {
 }
 
 #[derive(Serialize, ToSchema)]
-struct Added {
+pub struct Added {
     /// False if the result would have been below `min` or above `max`. Nothing has changed then.
-    added: bool,
+    pub added: bool,
 }
 
 /// Add to a counter. Adds do not wait for each other.
 #[utoipa::path(post, path = "/v1/transactions/{handle}/add", params(InPath),
     request_body = Add, responses((status = OK, body = Added)))]
 async fn add(handle: Handle, Json(it): Json<Add>) -> Response<Added> {
-    let bound = |it: Option<Integer>| it.map_or(Ok(Unbounded), |it| it.decode().map(Included));
-    let bounds = (bound(it.min)?, bound(it.max)?);
-    let (key, delta) = (it.key.decode()?, it.delta.decode()?);
-    handle
-        .in_store(async |mut store| Ok(Added { added: store.add(key, delta, bounds).await? }))
-        .await
+    handle.in_store(|store| it.run(store)).await
+}
+
+impl Add {
+    pub async fn run(self, mut store: Access) -> Result<Added> {
+        let bound = |it: Option<Integer>| it.map_or(Ok(Unbounded), |it| it.decode().map(Included));
+        let bounds = (bound(self.min)?, bound(self.max)?);
+        Ok(Added { added: store.add(self.key.decode()?, self.delta.decode()?, bounds).await? })
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -216,7 +241,7 @@ async fn scan(handle: Handle, Json(it): Json<Scan>) -> Response<Page> {
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Publish {
+pub struct Publish {
     topic: String,
     event: Data,
 }
@@ -225,8 +250,11 @@ struct Publish {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/publish", params(InPath),
     request_body = Publish, responses((status = OK, body = Empty)))]
 async fn publish(handle: Handle, Json(it): Json<Publish>) -> Response<Empty> {
-    let event = it.event.decode()?;
-    handle
-        .in_store(async |mut store| store.publish(&it.topic, event).await.map(|()| Empty {}))
-        .await
+    handle.in_store(|store| it.run(store)).await
+}
+
+impl Publish {
+    pub async fn run(self, mut store: Access) -> Result<Empty> {
+        store.publish(&self.topic, self.event.decode()?).await.map(|()| Empty {})
+    }
 }

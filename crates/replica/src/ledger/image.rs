@@ -30,6 +30,7 @@ impl Ledger {
             follows: stream.follows,
             marks_cuts: stream.marks_cuts.then_some(true),
             prepares_outside: stream.prepares_outside.then_some(true),
+            is_retired: stream.is_retired.then_some(true),
         });
         let open = self.open.iter().map(|(&txn, open)| OpenImage {
             txn,
@@ -70,7 +71,7 @@ impl Ledger {
         let image = LedgerImage::decode(bytes).ok()?;
         let streams = image.streams.into_iter().map(|stream| {
             let (coordinator_log, marks_cuts) = (stream.coordinator_log(), stream.marks_cuts());
-            let prepares_outside = stream.prepares_outside();
+            let (prepares_outside, is_retired) = (stream.prepares_outside(), stream.is_retired());
             let (shift, follows) = (stream.shift(), stream.follows);
             let StreamImage { server, tail, next, bytes, kept_bytes, restoring, .. } = stream;
             let aborted = stream.aborted.into_iter().collect();
@@ -88,6 +89,7 @@ impl Ledger {
                     restoring,
                     marks_cuts,
                     prepares_outside,
+                    is_retired,
                     shift,
                     follows,
                 },

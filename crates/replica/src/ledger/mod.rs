@@ -58,6 +58,8 @@ pub struct Stream {
     pub marks_cuts: bool,
     /// It used plain two-phase commit then, and so may have prepared work outside the log.
     pub prepares_outside: bool,
+    /// An operator has retired it, and no process has attached since.
+    pub is_retired: bool,
     /// Only some of its records have come from this backup so far.
     pub restoring: Option<u64>,
     /// The server knows each record by its LSN less this. It is 0 unless the records come from another host.
@@ -119,6 +121,7 @@ impl Ledger {
                     stream.coordinator_log = enrolled.coordinator_log;
                     stream.marks_cuts = enrolled.marks_cuts();
                     stream.prepares_outside = enrolled.prepares_outside();
+                    stream.is_retired = enrolled.is_retired();
                 }
                 &Record::Trust(Trust { birth, term: Some(term) }) => {
                     self.trusted.insert(birth, term);

@@ -136,13 +136,22 @@ impl Drop for Closer {
 impl Link {
     /// Connects, and waits to be welcomed.
     pub async fn open(path: &Path) -> Result<(Self, Socket, Welcome)> {
+        Self::open_as_server(path, false).await
+    }
+
+    /// The same, and says whether its Attach is to wait while another process holds the name.
+    pub async fn open_as_server(path: &Path, waits: bool) -> Result<(Self, Socket, Welcome)> {
         let stream = Stream::connect(path).await;
         let stream = stream.map_err(|error| lost(format!("{}: {error}", path.display())))?;
         let state = Arc::new(Mutex::new(State { writer: stream.writer(), ..State::default() }));
         let link = Self(Arc::new(Closer(state.clone())));
         let mut socket =
             Socket { stream, state, incoming: BytesMut::new(), notices: VecDeque::new() };
-        link.send(Hello { version: VERSION, hides_ids: Some(true) });
+        link.send(Hello {
+            version: VERSION,
+            hides_ids: Some(true),
+            waits_for_name: waits.then_some(true),
+        });
         let first = socket.run(|_, notices| notices.pop_front().map_or(Poll::Pending, Poll::Ready));
         match first.await? {
             Notice::Welcome(welcome) => {

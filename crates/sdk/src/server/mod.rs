@@ -210,7 +210,8 @@ pub struct Start {
 }
 
 /// Serves calls to `name`, through any number of restarts of the daemon. `recover` makes the
-/// server, which gets no call before that. Returns only if the name is taken or `recover` fails.
+/// server, which gets no call before that. While another process has the name, this waits
+/// and then takes over. Returns only if the name is refused or `recover` fails.
 pub async fn serve<S: Server, F>(
     socket: impl AsRef<Path>,
     name: &str,

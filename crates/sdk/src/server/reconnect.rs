@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam_wire::local::Welcome;
+use amalgam_wire::{NAME_IS_HELD, local::Welcome};
 use tokio::time::Instant;
 
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
     link::{Link, Socket},
 };
 
-/// The name may still be held by this server's last process, whose death the daemon has yet to see.
+/// A refusal may be over after a reload, or once the daemon has seen the end of another process.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
 /// A daemon that restarts is back sooner. After so long, the path is more likely wrong.
 const SILENT_PATIENCE: Duration = Duration::from_secs(3);
@@ -32,8 +32,10 @@ where
 {
     let mut backoff = Backoff::new();
     let mut first_refusal = None;
+    // It first asks without waiting, so that it can say why it does not start.
+    let mut waits = false;
     loop {
-        let (link, socket, welcome) = connect(path, name).await?;
+        let (link, socket, welcome) = connect(path, name, waits).await?;
         let Err(error) = session(link.clone(), socket, welcome).await;
         if link.has_voted_volatile() {
             announce(
@@ -42,7 +44,16 @@ where
             );
         }
         match &error {
-            Error::Disconnected(_) => (backoff, first_refusal) = (Backoff::new(), None),
+            Error::Disconnected(_) => {
+                (backoff, first_refusal, waits) = (Backoff::new(), None, false)
+            }
+            Error::Refused(why) if why.starts_with(NAME_IS_HELD) => {
+                if !std::mem::replace(&mut waits, true) {
+                    announce("this process waits, and takes over when the other stops", &error);
+                }
+                backoff.pause().await;
+                continue;
+            }
             // The name was its own, and the next connection recovers as after any crash.
             Error::Refused(_) if link.is_expelled() => first_refusal = None,
             Error::Refused(_) => {
@@ -57,10 +68,10 @@ where
     }
 }
 
-async fn connect(path: &Path, name: &str) -> Result<(Link, Socket, Welcome)> {
+async fn connect(path: &Path, name: &str, waits: bool) -> Result<(Link, Socket, Welcome)> {
     let (mut backoff, mut silent_since) = (Backoff::new(), Some(Instant::now()));
     loop {
-        match Link::open(path).await {
+        match Link::open_as_server(path, waits).await {
             Err(error @ Error::Disconnected(_)) => {
                 if silent_since.take_if(|since| since.elapsed() > SILENT_PATIENCE).is_some() {
                     announce(&format!("the server {name:?} keeps trying to connect"), &error);

@@ -106,8 +106,8 @@ impl From<Durability> for Options {
     }
 }
 
-/// Serves calls to `name` with `handler`, through any number of restarts of the daemon. Returns
-/// only if the name is taken or its records are not a store's.
+/// Serves calls to `name` with `handler`, through any number of restarts of the daemon. While another
+/// process has the name, this waits and then takes over. Returns only if the name is refused or its records are not a store's.
 ///
 /// Handlers run concurrently on the calling task. One whose transaction aborts is dropped. One that
 /// fails after it, or a server that it called, has written aborts the transaction, so that half a call

@@ -127,7 +127,10 @@ impl World {
         process.socket = Some(Socket { run, session, last_request_at: now, last_notice_at: now });
         self.pass_up(
             id,
-            Input::Request(session, Hello { version: VERSION, hides_ids: Some(true) }.into()),
+            Input::Request(
+                session,
+                Hello { version: VERSION, hides_ids: Some(true), waits_for_name: None }.into(),
+            ),
         );
     }
 

@@ -8,6 +8,14 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class Presence(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    PRESENCE_RUNNING: _ClassVar[Presence]
+    PRESENCE_STARTING: _ClassVar[Presence]
+    PRESENCE_STANDBY: _ClassVar[Presence]
+    PRESENCE_MISSING: _ClassVar[Presence]
+    PRESENCE_UNSEEN: _ClassVar[Presence]
+
 class Phase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     PHASE_WORKING: _ClassVar[Phase]
@@ -21,6 +29,11 @@ class Polling(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     POLLING_NOT_ASKED: _ClassVar[Polling]
     POLLING_ASKED: _ClassVar[Polling]
     POLLING_AGREED: _ClassVar[Polling]
+PRESENCE_RUNNING: Presence
+PRESENCE_STARTING: Presence
+PRESENCE_STANDBY: Presence
+PRESENCE_MISSING: Presence
+PRESENCE_UNSEEN: Presence
 PHASE_WORKING: Phase
 PHASE_VOTING: Phase
 PHASE_VOTED: Phase
@@ -69,7 +82,7 @@ class Answered(_message.Message):
     def __init__(self, id: _Optional[int] = ..., report: _Optional[_Union[Report, _Mapping]] = ...) -> None: ...
 
 class Question(_message.Message):
-    __slots__ = ("figures", "oldest", "in_doubt", "about", "locks", "busiest_locks", "deadlocks", "streams", "slow", "polls")
+    __slots__ = ("figures", "oldest", "in_doubt", "about", "locks", "busiest_locks", "deadlocks", "streams", "slow", "polls", "servers", "delays")
     FIGURES_FIELD_NUMBER: _ClassVar[int]
     OLDEST_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
@@ -80,6 +93,8 @@ class Question(_message.Message):
     STREAMS_FIELD_NUMBER: _ClassVar[int]
     SLOW_FIELD_NUMBER: _ClassVar[int]
     POLLS_FIELD_NUMBER: _ClassVar[int]
+    SERVERS_FIELD_NUMBER: _ClassVar[int]
+    DELAYS_FIELD_NUMBER: _ClassVar[int]
     figures: bool
     oldest: int
     in_doubt: bool
@@ -90,10 +105,12 @@ class Question(_message.Message):
     streams: bool
     slow: bool
     polls: bool
-    def __init__(self, figures: _Optional[bool] = ..., oldest: _Optional[int] = ..., in_doubt: _Optional[bool] = ..., about: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., locks: _Optional[bool] = ..., busiest_locks: _Optional[bool] = ..., deadlocks: _Optional[bool] = ..., streams: _Optional[bool] = ..., slow: _Optional[bool] = ..., polls: _Optional[bool] = ...) -> None: ...
+    servers: bool
+    delays: bool
+    def __init__(self, figures: _Optional[bool] = ..., oldest: _Optional[int] = ..., in_doubt: _Optional[bool] = ..., about: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., locks: _Optional[bool] = ..., busiest_locks: _Optional[bool] = ..., deadlocks: _Optional[bool] = ..., streams: _Optional[bool] = ..., slow: _Optional[bool] = ..., polls: _Optional[bool] = ..., servers: _Optional[bool] = ..., delays: _Optional[bool] = ...) -> None: ...
 
 class Report(_message.Message):
-    __slots__ = ("summary", "replicas", "figures", "branches", "locks", "deadlocks", "streams", "truncated", "slow", "heirs")
+    __slots__ = ("summary", "replicas", "figures", "branches", "locks", "deadlocks", "streams", "truncated", "slow", "heirs", "servers", "long_calls", "long_waits")
     SUMMARY_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     FIGURES_FIELD_NUMBER: _ClassVar[int]
@@ -104,6 +121,9 @@ class Report(_message.Message):
     TRUNCATED_FIELD_NUMBER: _ClassVar[int]
     SLOW_FIELD_NUMBER: _ClassVar[int]
     HEIRS_FIELD_NUMBER: _ClassVar[int]
+    SERVERS_FIELD_NUMBER: _ClassVar[int]
+    LONG_CALLS_FIELD_NUMBER: _ClassVar[int]
+    LONG_WAITS_FIELD_NUMBER: _ClassVar[int]
     summary: Summary
     replicas: _containers.RepeatedCompositeFieldContainer[Replica]
     figures: Figures
@@ -114,7 +134,42 @@ class Report(_message.Message):
     truncated: bool
     slow: _containers.RepeatedCompositeFieldContainer[Slow]
     heirs: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
-    def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ..., slow: _Optional[_Iterable[_Union[Slow, _Mapping]]] = ..., heirs: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
+    servers: _containers.RepeatedCompositeFieldContainer[Server]
+    long_calls: _containers.RepeatedCompositeFieldContainer[Delay]
+    long_waits: _containers.RepeatedCompositeFieldContainer[Delay]
+    def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ..., slow: _Optional[_Iterable[_Union[Slow, _Mapping]]] = ..., heirs: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., servers: _Optional[_Iterable[_Union[Server, _Mapping]]] = ..., long_calls: _Optional[_Iterable[_Union[Delay, _Mapping]]] = ..., long_waits: _Optional[_Iterable[_Union[Delay, _Mapping]]] = ...) -> None: ...
+
+class Server(_message.Message):
+    __slots__ = ("name", "presence", "service", "bytes", "process", "successors", "lists_callers")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    PRESENCE_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    PROCESS_FIELD_NUMBER: _ClassVar[int]
+    SUCCESSORS_FIELD_NUMBER: _ClassVar[int]
+    LISTS_CALLERS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    presence: Presence
+    service: str
+    bytes: int
+    process: Process
+    successors: int
+    lists_callers: bool
+    def __init__(self, name: _Optional[str] = ..., presence: _Optional[_Union[Presence, str]] = ..., service: _Optional[str] = ..., bytes: _Optional[int] = ..., process: _Optional[_Union[Process, _Mapping]] = ..., successors: _Optional[int] = ..., lists_callers: _Optional[bool] = ...) -> None: ...
+
+class Delay(_message.Message):
+    __slots__ = ("txn", "server", "took_ms", "key", "holder")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    SERVER_FIELD_NUMBER: _ClassVar[int]
+    TOOK_MS_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    HOLDER_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    server: str
+    took_ms: int
+    key: str
+    holder: _txn_pb2.TxnId
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., server: _Optional[str] = ..., took_ms: _Optional[int] = ..., key: _Optional[str] = ..., holder: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Slow(_message.Message):
     __slots__ = ("txn", "ago_ms", "total_ms", "before_ms", "owner_ms", "calls_ms", "votes_ms", "end_ms", "called_hosts", "abort", "owner", "label")

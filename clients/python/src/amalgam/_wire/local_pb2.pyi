@@ -149,12 +149,14 @@ class NoticeFrame(_message.Message):
     def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., plan_report: _Optional[_Union[PlanReport, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., keep_locks: _Optional[_Union[KeepLocks, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
-    __slots__ = ("version", "hides_ids")
+    __slots__ = ("version", "hides_ids", "waits_for_name")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     HIDES_IDS_FIELD_NUMBER: _ClassVar[int]
+    WAITS_FOR_NAME_FIELD_NUMBER: _ClassVar[int]
     version: int
     hides_ids: bool
-    def __init__(self, version: _Optional[int] = ..., hides_ids: _Optional[bool] = ...) -> None: ...
+    waits_for_name: bool
+    def __init__(self, version: _Optional[int] = ..., hides_ids: _Optional[bool] = ..., waits_for_name: _Optional[bool] = ...) -> None: ...
 
 class Welcome(_message.Message):
     __slots__ = ("host", "hosts", "cluster", "restored_in", "rescued_in")
@@ -353,12 +355,14 @@ class AskOutcome(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Terminate(_message.Message):
-    __slots__ = ("tag", "txn")
+    __slots__ = ("tag", "txn", "is_next_commit")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
+    IS_NEXT_COMMIT_FIELD_NUMBER: _ClassVar[int]
     tag: int
     txn: _txn_pb2.TxnId
-    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+    is_next_commit: bool
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., is_next_commit: _Optional[bool] = ...) -> None: ...
 
 class Known(_message.Message):
     __slots__ = ("tag", "outcome", "may_be_lost")
@@ -754,12 +758,14 @@ class Reload(_message.Message):
     def __init__(self, tag: _Optional[int] = ...) -> None: ...
 
 class Reloaded(_message.Message):
-    __slots__ = ("tag", "unknown")
+    __slots__ = ("tag", "unknown", "unknown_servers")
     TAG_FIELD_NUMBER: _ClassVar[int]
     UNKNOWN_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_SERVERS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     unknown: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, tag: _Optional[int] = ..., unknown: _Optional[_Iterable[str]] = ...) -> None: ...
+    unknown_servers: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, tag: _Optional[int] = ..., unknown: _Optional[_Iterable[str]] = ..., unknown_servers: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Seize(_message.Message):
     __slots__ = ("tag", "name")

@@ -26,7 +26,9 @@ Recover = Callable[[Start], Awaitable[Server]]
 
 _logger = logging.getLogger("amalgam")
 
-#: The name may still be held by this server's last process, whose death the daemon has yet to see.
+#: Begins the refusal of a name for which this process may wait.
+_NAME_IS_HELD = "another process is already the server"
+#: Any other may be over after a reload.
 _REFUSAL_PATIENCE_S = 2.0
 #: A daemon that restarts is back sooner. After so long, the path is more likely wrong.
 _SILENT_PATIENCE_S = 3.0
@@ -62,8 +64,8 @@ async def serve(
     takes one round trip. After an unclean stop of its host it then starts only once the hosts that
     may hold its redo have answered. One that prepares nothing outside its log before `vote` may say
     `prepares_when_asked`; any other hears of an abort only after a force.
-    This raises `Refused` if the name is taken, and whatever `recover`, `offer`, `end` or
-    `checkpoint` raises.
+    While another process has the name, this waits and then takes over. It raises `Refused` if the
+    name is refused, and whatever `recover`, `offer`, `end` or `checkpoint` raises.
     """
     traits = can_bequeath, coordinator_log, prepares_when_asked, heeds_read_only
     await keep_connected(socket, lambda link: attach(link, name, style, recover, *traits))
@@ -74,9 +76,11 @@ async def keep_connected(
 ) -> NoReturn:
     """Runs a new session whenever the daemon can be reached, until one fails for good."""
     backoff, refused_at = pauses(), None
+    # It first asks without waiting, so that it can say why it does not start.
+    waits = False
     while True:
         try:
-            link = await _connect(socket_path(socket))
+            link = await _connect(socket_path(socket), waits)
             with closing(link), closing(await open_session(link)) as session:
                 backoff, refused_at = pauses(), None
                 why = await asyncio.shield(link.closed)
@@ -88,18 +92,23 @@ async def keep_connected(
                 raise why
         except Disconnected as error:
             _logger.debug("starting over: %s", error)
-        except Refused:
-            refused_at = refused_at or time.monotonic()
-            if time.monotonic() - refused_at > _REFUSAL_PATIENCE_S:
-                raise
+            waits = False
+        except Refused as refusal:
+            if _NAME_IS_HELD not in str(refusal):
+                refused_at = refused_at or time.monotonic()
+                if time.monotonic() - refused_at > _REFUSAL_PATIENCE_S:
+                    raise
+            elif not waits:
+                _logger.warning("this process waits, and takes over later: %s", refusal)
+                waits = True
         await asyncio.sleep(next(backoff))
 
 
-async def _connect(path: str) -> Link:
+async def _connect(path: str, waits_for_name: bool) -> Link:
     backoff, warn_at = pauses(), time.monotonic() + _SILENT_PATIENCE_S
     while True:
         try:
-            return await Link.open(path)
+            return await Link.open(path, waits_for_name=waits_for_name)
         except Disconnected as error:
             if warn_at < time.monotonic():
                 _logger.warning("a server cannot reach its daemon, and keeps trying: %s", error)

@@ -2,6 +2,7 @@
 
 mod load;
 mod one_stop;
+mod rights;
 mod rolling;
 
 use std::{

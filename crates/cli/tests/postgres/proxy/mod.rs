@@ -6,6 +6,7 @@ mod drivers;
 mod gateway;
 mod joins;
 mod leftovers;
+mod rights;
 mod savepoints;
 mod sessions;
 mod stalls;

@@ -80,7 +80,7 @@ impl Import {
                 Discarded { server: server() }.into(),
                 Tail { server: server(), lsn: tail, kept_bytes }.into(),
                 importing.clone().into(),
-                Enrolled { server: server(), coordinator_log, marks_cuts, prepares_outside: None }
+                Enrolled { server: server(), coordinator_log, marks_cuts, ..Enrolled::default() }
                     .into(),
             ]);
         }

@@ -1,0 +1,133 @@
+//! `amalgam services`, and which of them `amalgam status` misses.
+
+use std::{collections::BTreeSet, fmt::Write};
+
+use amalgam_wire::{
+    HostId,
+    inspect::{Presence, Question, Report, Server},
+};
+use anyhow::Result;
+use serde::Serialize;
+
+use super::survey::{Reach, Survey};
+use crate::text;
+
+/// What to do about one that is missing.
+pub const ADVICE: &str =
+    "Start what is missing. If it is gone for good, run `amalgam retire NAME` on its host.";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    excused: Excused,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+#[derive(clap::Args)]
+pub struct Excused {
+    /// A server that runs only now and then, such as a batch job's. May be repeated
+    #[arg(long, value_name = "NAME")]
+    may_be_missing: Vec<String>,
+}
+
+#[derive(Serialize)]
+pub struct Row {
+    pub server: String,
+    pub host: HostId,
+    pub state: State,
+    service: Option<String>,
+    bytes: u64,
+    pid: Option<i32>,
+    /// The further processes that wait for its name.
+    successors: u32,
+    lists_callers: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    Running,
+    Starting,
+    Standby,
+    /// It should run, and has no process.
+    Missing,
+    /// It has no process here, but runs on another host or is excused.
+    Stopped,
+    /// Only its host's config names it.
+    Unseen,
+}
+
+pub fn run(args: Args) -> Result<bool> {
+    let question = Question { servers: Some(true), streams: true, ..Question::default() };
+    let survey = args.reach.survey(&question)?;
+    let rows = rows(&survey, &args.excused);
+    let is_well = rows.iter().all(|it| it.state != State::Missing);
+    if args.json {
+        text::print_json(&rows)?;
+    } else if rows.is_empty() {
+        text::print("no server has attached yet")?;
+    } else {
+        text::print(&(table(&rows)? + if is_well { "" } else { ADVICE }))?;
+    }
+    Ok(survey.is_whole() && is_well)
+}
+
+/// In order of name and host. The survey must have asked for servers.
+pub fn rows(survey: &Survey, excused: &Excused) -> Vec<Row> {
+    let all = survey.reports.iter().flat_map(|(&host, it)| servers(it).map(move |it| (host, it)));
+    let all = Vec::from_iter(all);
+    let alive = all.iter().map(|(_, it)| it).filter(|it| it.presence() != Presence::Missing);
+    let alive_services = BTreeSet::from_iter(alive.filter_map(|it| it.service.clone()));
+    // A host of 0.3.0 does not say which service a server belongs to.
+    let earlier = survey.reports.values().filter(|it| it.servers.is_empty());
+    let on_earlier_hosts = BTreeSet::from_iter(earlier.flat_map(|it| &it.summary.servers));
+
+    let row = |(host, it): (HostId, Server)| {
+        let runs_elsewhere = it.service.as_ref().is_some_and(|service| {
+            alive_services.contains(service) || on_earlier_hosts.contains(&it.name)
+        });
+        let state = match it.presence() {
+            Presence::Running => State::Running,
+            Presence::Starting => State::Starting,
+            Presence::Standby => State::Standby,
+            Presence::Unseen => State::Unseen,
+            _ if runs_elsewhere || excused.may_be_missing.contains(&it.name) => State::Stopped,
+            Presence::Missing => State::Missing,
+        };
+        let Server { name: server, service, bytes, successors, lists_callers, .. } = it;
+        let pid = it.process.map(|it| it.pid);
+        Row { server, host, state, service, bytes, pid, successors, lists_callers }
+    };
+    let mut rows = Vec::from_iter(all.into_iter().map(row));
+    rows.sort_by(|a, b| (&a.server, a.host).cmp(&(&b.server, b.host)));
+    rows
+}
+
+/// A host of 0.3.0 names only those that run.
+fn servers(report: &Report) -> impl Iterator<Item = Server> {
+    let running = report.summary.servers.iter().filter(|_| report.servers.is_empty()).map(|name| {
+        let bytes = report.streams.iter().find(|it| it.server == *name).map_or(0, |it| it.bytes);
+        Server { name: name.clone(), bytes, ..Server::default() }
+    });
+    report.servers.iter().cloned().chain(running)
+}
+
+fn table(rows: &[Row]) -> Result<String> {
+    let mut out = String::from("SERVER\tHOST\tSTATE\tSIZE\tPID\tCALLERS\tSERVICE\n");
+    for it in rows {
+        let mut state = format!("{:?}", it.state).to_lowercase();
+        if it.successors > 0 {
+            write!(state, ", {} waiting", it.successors)?;
+        }
+        let pid = it.pid.map_or("-".into(), |it| it.to_string());
+        let callers = if it.lists_callers { "listed" } else { "any" };
+        let (server, size) = (text::name(&it.server), text::size(it.bytes));
+        let service = text::name(it.service.as_deref().unwrap_or("-"));
+        writeln!(out, "{server}\t{}\t{state}\t{size}\t{pid}\t{callers}\t{service}", it.host)?;
+    }
+    Ok(out)
+}
