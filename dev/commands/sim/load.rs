@@ -1,12 +1,13 @@
 //! `amalgam sim-load`: the standard mix or a trace, on real hosts and stores in simulated time.
 
 use std::{
-    collections::BTreeMap, fs::File, io::BufReader, path::PathBuf, process::ExitCode,
+    collections::{BTreeMap, BTreeSet}, fs::File, io::BufReader, path::PathBuf, process::ExitCode,
     time::Duration,
 };
 
 use amalgam_daemon::setup::replicas_default;
 use amalgam_lab::{
+    conditions::Slices,
     history::FaultKind,
     report::COOL_DIVISOR,
     trace::{Trace, Transaction, ops},
@@ -51,6 +52,10 @@ pub struct Args {
     /// The same on the last four hosts, which stand for one slow machine
     #[arg(long, default_value_t = 0.0)]
     slow_cpu_us: f64,
+    /// These hosts together keep losing so much of their time, in slices with this median and p99
+    /// in ms, such as 0-3:30/3,50. Give it once for each slow machine
+    #[arg(long, value_name = "HOSTS:PERCENT/P50[,P99]")]
+    steal: Vec<Slices>,
     /// All hosts share so many cores [default: each has its own]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     cores: Option<u32>,
@@ -78,10 +83,16 @@ struct Row {
 
 pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.workload.counters = args.bumps;
-    let trace = match &args.trace {
+    let mut trace = match &args.trace {
         Some(path) => Trace::read(BufReader::new(File::open(path)?))?,
         None => args.workload.trace().collect(),
     };
+    let seconds = trace.transactions.last().map_or(0.0, |it| it.at_us as f64 / 1e6);
+    for slices in &args.steal {
+        let unknown = slices.hosts().iter().find(|&&host| host >= trace.header.hosts.into());
+        anyhow::ensure!(unknown.is_none(), "--steal names a host that the trace does not have");
+        trace.faults.extend(slices.pauses(seconds).map(Into::into));
+    }
     let ms = |ms: f64| Duration::try_from_secs_f64(ms / 1000.0);
     let conditions = Conditions {
         replicas: args.replicas.unwrap_or(replicas_default(trace.header.hosts.into())),
@@ -171,7 +182,7 @@ fn print_waits_and_cycles(trace: &Trace, stories: &[Story]) {
 fn rows(trace: &Trace, stories: &[Story], length_us: u64) -> Vec<Row> {
     let faults = trace.faults.iter().map(|line| &line.fault);
     let faults = faults.filter(|fault| !matches!(fault.kind, FaultKind::SlowDisk { .. }));
-    let failed: Vec<u16> = faults.flat_map(|fault| fault.hosts.clone()).collect();
+    let failed: BTreeSet<u16> = faults.flat_map(|fault| fault.hosts.clone()).collect();
     let is_bystander = |it: &Transaction| {
         !ops(&it.steps).map(|op| op.host).chain([it.from]).any(|host| failed.contains(&host))
     };

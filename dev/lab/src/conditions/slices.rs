@@ -9,6 +9,7 @@ use rand_distr::Exp1;
 use super::Spread;
 use crate::{
     cluster::{LocalCluster, Process},
+    history::{Fault, FaultKind},
     trace::parse_hosts,
 };
 
@@ -42,6 +43,17 @@ impl Slices {
             signal(Process::resume);
             thread::sleep(kept);
         }
+    }
+
+    /// The slices that begin in so many first seconds, as pauses for the simulator.
+    pub fn pauses(&self, seconds: f64) -> impl Iterator<Item = Fault> {
+        let hosts = Vec::from_iter(self.hosts.iter().map(|&host| host as u16));
+        self.turns().scan(Duration::ZERO, move |next, (lost, kept)| {
+            let at = std::mem::replace(next, *next + lost + kept);
+            let (at_us, for_us) = (at.as_micros() as u64, Some(lost.as_micros() as u64));
+            let pause = Fault { kind: FaultKind::Pause, at_us, hosts: hosts.clone(), for_us };
+            (at.as_secs_f64() < seconds).then_some(pause)
+        })
     }
 
     /// For how long the hosts stand still, and for how long they then run. The same in every run.
