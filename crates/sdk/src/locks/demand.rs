@@ -6,6 +6,8 @@
 //! The cap must be small. If a share *p* of a hot lock's holders wait for *q* turns at another, a hold takes
 //! 1 / (1 - *pq*) times as long as without. In the standard mix *p* is about 0.4, so three turns are a collapse.
 //! A lock that has a [line](super::line) is never short of waiters, so its queue has only the room that keeps it at work.
+//! The invited fill whatever room they are allowed, since their number grows until one is refused. So they have one more
+//! place only where the queue would not spread, or once they are old: one that needs two hot locks must get both in the end.
 //!
 //! A try that cannot yield would lose its work. It has one more place, and is capped only while the lock is *overloaded*. That
 //! takes a lock that has lately gone to a waiter, and either a second of falling far behind, or a long queue
@@ -57,7 +59,7 @@ pub(super) struct Ahead {
     pub turns: usize,
     /// One of those is backlog.
     pub has_backlog: bool,
-    /// Fresh work waits in the lock's line.
+    /// Somebody waits in the lock's line.
     pub has_line: bool,
     /// So does one who is too old to be passed.
     pub has_overdue: bool,
@@ -140,7 +142,8 @@ impl Demand {
         key.iter_mut().for_each(|key| key.note_time(now));
         let room = key.as_deref().map_or(1, Key::room);
         if can_yield && marks.contains(Marks::INVITED) {
-            return turns > room;
+            let has_extra_place = now >= self.spreads_until || marks.contains(Marks::BACKLOG);
+            return turns >= room + usize::from(has_extra_place);
         }
         if marks.contains(Marks::BACKLOG) && (can_yield || !has_backlog) {
             return has_backlog;

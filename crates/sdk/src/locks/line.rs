@@ -7,9 +7,11 @@
 //! The oldest is invited first. But a key that is near its limit needs long to work off a backlog, and all who want
 //! it would be as late meanwhile. So those who have only just come go ahead of the backlog, which gets
 //! the turns that they leave, and a share in any case. That ends before the oldest would give up.
+//!
+//! Readers share a turn, so they are invited together. A key then serves more, the further behind it is.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -17,7 +19,7 @@ use amalgam_wire::{HostId, Marks, TxnId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::Rank;
+use super::{Mode, Rank};
 
 /// One who has been in line for this long is backlog. A key that keeps up with fresh work seldom needs as long.
 const FRESH: Duration = Duration::from_millis(500);
@@ -29,6 +31,8 @@ const OVERDUE_US: u64 = 15_000_000;
 const LAPSE: Duration = Duration::from_millis(100);
 /// At most so many more are on their way than the queue has room for.
 const AHEAD_MAX: usize = 64;
+/// At most so many readers come with one that is invited. Their turn lasts until the slowest has ended.
+const COMPANIONS_MAX: usize = 16;
 /// So many places in all lines together. Beyond that a retry pauses for a random time, as after any other abort.
 const PLACES_MAX: usize = 1 << 16;
 
@@ -50,6 +54,8 @@ struct Line {
     since: Duration,
     /// With the try that was turned away.
     waiting: BTreeMap<Who, TxnId>,
+    /// Those of them that want to read.
+    readers: BTreeSet<Who>,
     /// Those that are no backlog yet, and until when. Some may have left.
     fresh: VecDeque<(Duration, Who)>,
     /// Those that are on their way, and until when they are expected.
@@ -75,9 +81,9 @@ impl Lines {
         !self.lines.is_empty() && self.lines.contains_key(key)
     }
 
-    /// Whether somebody waits in this lock's line who is no backlog.
-    pub fn has_fresh(&self, key: &[u8]) -> bool {
-        self.lines.get(key).is_some_and(|it| !it.fresh.is_empty())
+    /// Whether somebody waits in this lock's line.
+    pub fn has_waiting(&self, key: &[u8]) -> bool {
+        self.lines.get(key).is_some_and(|it| !it.waiting.is_empty())
     }
 
     /// Whether somebody older waits in this lock's line.
@@ -97,7 +103,7 @@ impl Lines {
     }
 
     /// Gives a place to a try that is turned away. False if there is none.
-    pub fn join(&mut self, now: Duration, key: &Bytes, txn: TxnId, rank: Rank) -> bool {
+    pub fn join(&mut self, now: Duration, key: &Bytes, txn: TxnId, rank: Rank, mode: Mode) -> bool {
         if self.places >= PLACES_MAX {
             return false;
         }
@@ -106,7 +112,9 @@ impl Lines {
         let who = (rank.age, txn.birth);
         line.invited.retain(|it| it.1 != who);
         line.ahead = line.ahead.saturating_sub(rank.marks.contains(Marks::INVITED).into());
-        self.places += usize::from(line.waiting.insert(who, txn).is_none());
+        self.places += usize::from(line.remove(who).is_none());
+        line.waiting.insert(who, txn);
+        line.readers.extend((mode == Mode::Shared).then_some(who));
         line.tidy(now);
         if !rank.marks.contains(Marks::BACKLOG) {
             line.fresh.push_back((now + FRESH, who));
@@ -118,7 +126,7 @@ impl Lines {
     pub fn leave(&mut self, key: &Bytes, txn: TxnId, age: u64) {
         if let Some(line) = self.lines.get_mut(key) {
             line.invited.retain(|it| it.1 != (age, txn.birth));
-            self.places -= usize::from(line.waiting.remove(&(age, txn.birth)).is_some());
+            self.places -= usize::from(line.remove((age, txn.birth)).is_some());
             line.passed += 1;
         }
         self.note_change(key);
@@ -142,7 +150,9 @@ impl Lines {
             let (queue, before) = (queue_at(&key), invited.len());
             line.tidy(now);
             line.ahead = AHEAD_MAX.min(line.ahead + usize::from(queue.turns.is_none()));
-            invited.extend(std::iter::from_fn(|| line.invite(now, queue)));
+            while let Some(who) = line.choose(queue) {
+                line.invite(now, who, &mut invited);
+            }
             if invited.len() > before {
                 self.lapses.push_back((now + LAPSE, key));
             } else if line.waiting.is_empty() && line.invited.is_empty() {
@@ -165,7 +175,22 @@ impl Line {
         while self.invited.pop_front_if(|it| it.0 <= now).is_some() {}
     }
 
-    fn invite(&mut self, now: Duration, Queue { turns, room }: Queue) -> Option<TxnId> {
+    fn remove(&mut self, who: Who) -> Option<TxnId> {
+        self.readers.remove(&who);
+        self.waiting.remove(&who)
+    }
+
+    /// Its companions take no room in the queue, so nothing is kept of them.
+    fn invite(&mut self, now: Duration, who: Who, invited: &mut Vec<TxnId>) {
+        let companions = if self.readers.contains(&who) { COMPANIONS_MAX } else { 0 };
+        self.invited.push_back((now + LAPSE, who));
+        invited.extend(self.remove(who));
+        let readers = std::iter::from_fn(|| self.readers.pop_first()).take(companions);
+        invited.extend(readers.filter_map(|it| self.waiting.remove(&it)));
+    }
+
+    /// Whose turn it is, if the queue has room.
+    fn choose(&mut self, Queue { turns, room }: Queue) -> Option<Who> {
         let (turns, oldest) = (turns.unwrap_or(0), *self.waiting.keys().next()?);
         let has_backlog = self.waiting.len() > self.fresh.len();
         let who = if has_backlog && self.passed >= BACKLOG_ONE_IN && turns <= room {
@@ -180,7 +205,6 @@ impl Line {
         if who == oldest {
             self.passed = 0;
         }
-        self.invited.push_back((now + LAPSE, who));
-        self.waiting.remove(&who)
+        Some(who)
     }
 }

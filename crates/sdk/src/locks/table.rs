@@ -128,8 +128,9 @@ impl LockTable {
         mode: Mode,
     ) -> Option<Abort> {
         let mut marks = rank.marks;
-        // The backlog's place in the queue is for the oldest.
-        if marks.contains(Marks::CAN_YIELD) && self.lines.has_older(key, rank.age) {
+        // The backlog's place in the queue is for the oldest, and for those that are invited.
+        let is_uninvited = marks.contains(Marks::CAN_YIELD) && !marks.contains(Marks::INVITED);
+        if is_uninvited && self.lines.has_older(key, rank.age) {
             marks.remove(Marks::BACKLOG);
         }
         let ahead = self.ahead_of(now, txn, key, mode, marks)?;
@@ -138,7 +139,7 @@ impl LockTable {
             && (ahead.turns > 0 || self.lines.has_stood_long(now, key));
         if !self.demand.turns_away(now, key, Ahead { has_overdue, ..ahead }, marks) {
             None
-        } else if marks.contains(Marks::CAN_YIELD) && self.lines.join(now, key, txn, rank) {
+        } else if marks.contains(Marks::CAN_YIELD) && self.lines.join(now, key, txn, rank, mode) {
             Some(Abort::in_line())
         } else {
             Some(Abort::new(Reason::Overload, "a lock's queue is too long"))
@@ -179,7 +180,7 @@ impl LockTable {
         Some(Ahead {
             turns: if may_spread { lock.weigh(turns, mode) } else { turns },
             has_backlog: lock.has_backlog(),
-            has_line: self.lines.has_fresh(key),
+            has_line: self.lines.has_waiting(key),
             has_overdue: false,
         })
     }
