@@ -1,7 +1,11 @@
 //! `amalgam sim-load`: the standard mix or a trace, on real hosts and stores in simulated time.
 
 use std::{
-    collections::{BTreeMap, BTreeSet}, fs::File, io::BufReader, path::PathBuf, process::ExitCode,
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io::BufReader,
+    path::PathBuf,
+    process::ExitCode,
     time::Duration,
 };
 

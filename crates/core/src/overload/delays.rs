@@ -134,6 +134,11 @@ impl RoundTrips {
         self.latest = self.latest.max(base + delay);
     }
 
+    /// The delays so far were this host's own.
+    pub fn excuse(&mut self) {
+        (self.standing, self.jammed_until, self.lossy_epochs) = Default::default();
+    }
+
     /// `take_answers` gives the peers' answers since it was last called.
     pub fn end_epoch(
         &mut self,

@@ -8,6 +8,8 @@
 //! | a lock | its last try was turned away | the lock's line or a pause, and the budget of [`retries`] and their [`backlog`] |
 //! | a lock, if it cannot be retried | its user's other such tries wait in full queues | [`crowds`] |
 //!
+//! A [`straggler`] reads nothing into those delays, since they are its own.
+//!
 //! Lock queues are capped by the servers themselves, which read the [`marks`] on each call.
 
 mod backlog;
@@ -17,6 +19,7 @@ mod marks;
 mod pings;
 mod queue;
 mod retries;
+mod straggler;
 mod strain;
 #[cfg(test)]
 mod tests;
@@ -38,12 +41,13 @@ use self::{
     pings::Pings,
     queue::{Line, Queue, Request},
     retries::{PAUSE_MAX, Pause, Retries},
+    straggler::Straggler,
     window::{EPOCH, FEW, Shortage, Window},
 };
 pub(crate) use self::{marks::MarkTable, strain::Strain};
 use crate::{Config, Outbox, SessionId, Time, peers::Answers};
 
-/// The backlog begins only while less than this share of the window is in use.
+/// The backlog begins only while less than this share of the window is in use. A straggler's is only what its last stall has left.
 const BACKLOG_SHARE: f64 = 0.25;
 /// As many may wait to begin as may be under way, and this many in any case.
 const QUEUE_LENGTH_MIN: usize = 256;
@@ -53,6 +57,7 @@ pub(crate) struct Admission {
     window: Window,
     calls: Calls,
     round_trips: RoundTrips,
+    straggler: Straggler,
     /// A crowd has waited in this epoch, though perhaps not at its very end.
     was_crowded: bool,
     retries: Retries,
@@ -98,6 +103,7 @@ impl Admission {
             window,
             calls,
             round_trips,
+            straggler: Straggler::default(),
             was_crowded: false,
             backlog: Backlog::default(),
             retries: Retries::new(seed),
@@ -158,6 +164,7 @@ impl Admission {
         let served = returned.served_us.or(returned.strained_served_us).unwrap_or_default();
         let delay = took.saturating_sub(Duration::from_micros(served.into()));
         self.calls.note(delay, returned.served_us.is_none());
+        self.straggler.note_return(returned.served_us.is_none());
     }
 
     /// A peer has answered a host that has no guardians, and so must time its round trips with pings.
@@ -227,8 +234,8 @@ impl Admission {
                 self.backlog.note_begin(spends_budget);
                 return Some(Admitted { marks: request.marks(now), request, spends_budget });
             }
-            let has_spare =
-                self.window.has_room(now, BACKLOG_SHARE) && self.retries.can_afford(true);
+            let has_spare = self.straggler.is_one(now)
+                || self.window.has_room(now, BACKLOG_SHARE) && self.retries.can_afford(true);
             let (request, is_backlog) = self.queue.pop(now, has_spare)?;
             let is_doomed = request.lost_host.is_some_and(&mut is_away);
             // A retry that will fail at once costs little, and must not use up the budget of the others.
@@ -293,6 +300,7 @@ impl Admission {
     ) {
         let round_trip = signals.round_trip.or(self.pings.take_round_trip());
         self.round_trips.note(now, round_trip, signals.awaited_since);
+        self.straggler.note_turn(now, signals.lateness);
         self.was_crowded |= self.queue.is_crowded(now);
         let epoch = if self.is_network_full(now) { RoundTrips::EPOCH } else { EPOCH };
         if now.since(self.window.epoch_began()) >= epoch {
@@ -329,7 +337,16 @@ impl Admission {
         let of_calls = self.calls.end_epoch(now, self.window.is_nearly_empty(), was_crowded);
         let (hosts, places) = (signals.hosts, self.window.places());
         let is_busy = signals.is_strained || self.round_trips.is_rising();
+        let is_straggler = self.straggler.is_one(now);
+        if is_straggler {
+            self.round_trips.excuse();
+        }
         let shortage = match self.round_trips.end_epoch(now, hosts, places, take_answers) {
+            // Its queue lengthens the hold of every lock whose holder needs this host, and those are past their limit.
+            Shortage::None if self.straggler.is_swamped(now) && self.backlog.is_limited() => {
+                Shortage::Severe { factor: 1.0, least: FEW as f64 }
+            }
+            Shortage::None if is_straggler => Shortage::Own,
             // Promise 2 is at stake on a host that is far behind.
             Shortage::None
                 if signals.is_strained && signals.lull > EPOCH && !self.window.carries_load() =>

@@ -25,6 +25,8 @@ const STEP: f64 = 1.25;
 /// So it can double its rate, however slow it is.
 const CARRIED_EPOCHS: u32 = 4;
 const CARRIED_MAX: f64 = 64.0;
+/// Enough for several hundred a second that each take a few stalls.
+const OWN_MAX: f64 = 2.0 * CARRIED_MAX;
 /// About how far the rate of commits looks back.
 const MEMORY: Duration = Duration::from_secs(1);
 
@@ -37,6 +39,8 @@ pub(super) enum Shortage {
     /// Processors are busy, which may be the work of other programs. The host keeps the load that it has been carrying:
     /// it works mostly for other hosts, and would keep its own owners waiting for seconds to save those milliseconds.
     Mild,
+    /// This host alone is short of processors. The window stays wide, and bounds only a rush of its own owners.
+    Own,
     /// Work queues for so long that the window must fall by this factor, or by a step, down to so many places.
     Severe {
         factor: f64,
@@ -125,6 +129,9 @@ impl Window {
                 let least = few.max(self.carried());
                 let most = places.filter(|&it| it < few).map_or(f64::MAX, |it| it * STEP);
                 Some(least.max((used / STEP).floor()).min(most))
+            }
+            (Shortage::Own, places) => {
+                Some(places.map_or(OWN_MAX, |it| (it * STEP).clamp(few, OWN_MAX)))
             }
             (Shortage::Unknown, places) => places,
             // A fraction can be very small, and has further to go.
