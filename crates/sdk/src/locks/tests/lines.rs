@@ -175,3 +175,34 @@ fn a_clock_that_is_ahead_keeps_nobody_out_of_an_empty_queue() {
     key.ask(an_hour_ahead, FRESH);
     assert_eq!(key.inside.last(), Some(&an_hour_ahead));
 }
+
+#[test]
+fn readers_in_line_are_invited_together_and_share_one_turn() {
+    let mut key = Counter::default();
+    key.play(1, |_| 3);
+    for who in 2000..2010 {
+        let rank = Rank { age: who, marks: FRESH | Marks::CAN_YIELD };
+        let mode = if who % 2 == 0 { Mode::Shared } else { Exclusive };
+        assert!(key.table.refusal(ms(10), txn(who), rank, &KEY, mode).is_some());
+    }
+    release(&mut key.table, 1000);
+    release(&mut key.table, 1001);
+    let requests = std::iter::from_fn(|| key.table.poll_detector(ms(10)));
+    let invited = requests.flat_map(|it| match it.kind {
+        Some(to_detector::Kind::Invite(invite)) => invite.txns,
+        _ => Vec::new(),
+    });
+    assert_eq!(Vec::from_iter(invited), [2000, 2002, 2004, 2006, 2008].map(txn));
+}
+
+#[test]
+fn where_a_queue_would_spread_only_an_old_one_of_the_invited_waits_behind_another() {
+    for (marks, is_let_in) in
+        [(Marks::empty(), true), (Marks::WAITED, false), (Marks::WAITED | Marks::BACKLOG, true)]
+    {
+        let mut key = Counter::default();
+        key.play(1, |_| 2);
+        key.ask(2000, Marks::INVITED | marks);
+        assert_eq!(key.inside.contains(&2000), is_let_in, "{marks:?}");
+    }
+}
