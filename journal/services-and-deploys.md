@@ -10,7 +10,9 @@ nothing helped to test a service. All options below were chosen by argument.
 | those that have attached since the daemon started | misses a service that does not come back after a reboot |
 | **each name in the host's log that is not retired** | needs no upkeep. A retired name looked like a stateless server's, so its record now has a flag |
 
-A name that 0.3.0 has retired lacks the flag, and is missed until it is retired again. A gateway counts as running even if no handler polls it.
+A name that 0.3.0 has retired lacks the flag, and is missed until it is retired again.
+
+Only a gateway can see that its handlers have died, so it tells its daemon. A service that only takes tokens is never polled, so silence counts only after a first poll or call.
 
 ## The longest call
 The root knows only how long other hosts took. Sending the server, key and holder with each slow return would cost bytes just when

@@ -7,6 +7,7 @@
 //! `docs/gateway.md` is the manual.
 
 mod api;
+mod attendance;
 mod json;
 mod listener;
 mod problem;

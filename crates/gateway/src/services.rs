@@ -9,7 +9,10 @@ use amalgam::{
 };
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
-use crate::sessions::{Role, Session, Sessions};
+use crate::{
+    attendance::Attendance,
+    sessions::{Role, Session, Sessions},
+};
 
 /// What the gateway keeps for a service.
 #[derive(Clone, Copy)]
@@ -35,6 +38,7 @@ pub struct Service {
     /// It holds one call. The others wait to be sent, and so leave the queue when they are aborted.
     calls: mpsc::Sender<Call>,
     untaken: Mutex<mpsc::Receiver<Call>>,
+    attendance: Attendance,
 }
 
 struct Stateless(Arc<Service>);
@@ -53,10 +57,28 @@ impl Service {
             ServiceKind::Store(durability) => Entrance::Store(Door::new(), durability),
         };
         let (calls, untaken) = mpsc::channel(1);
-        Self { entrance, sessions, calls, untaken: Mutex::new(untaken) }
+        Self {
+            entrance,
+            sessions,
+            calls,
+            untaken: Mutex::new(untaken),
+            attendance: Attendance::default(),
+        }
     }
 
     pub async fn serve(self: &Arc<Self>, socket: &Path, name: &str) -> Result<Infallible> {
+        let say = |is_unattended| match &self.entrance {
+            Entrance::Nameless(_) => {}
+            Entrance::Stateless(door) => door.say_unattended(is_unattended),
+            Entrance::Store(door, _) => door.say_unattended(is_unattended),
+        };
+        tokio::select! {
+            ended = self.keep_open(socket, name) => ended,
+            never = self.attendance.watch(self.sessions.default_idle, say) => Ok(never),
+        }
+    }
+
+    async fn keep_open(self: &Arc<Self>, socket: &Path, name: &str) -> Result<Infallible> {
         match &self.entrance {
             Entrance::Nameless(door) => door.serve(socket).await,
             Entrance::Stateless(door) => {
@@ -81,6 +103,7 @@ impl Service {
 
     /// Waits for the oldest call that is still wanted. Dropping the future loses none.
     pub async fn next_call(&self) -> Call {
+        let _poller = self.attendance.poll();
         let mut untaken = self.untaken.lock().await;
         loop {
             let call = untaken.recv().await.expect("the service keeps a sender");
@@ -122,6 +145,7 @@ impl Service {
     }
 
     async fn handle(&self, txn: Caller, store: Option<Access>, request: Bytes) -> Result<Bytes> {
+        self.attendance.note_call();
         self.delegate(txn, store, |session| async { _ = self.calls.send((session, request)).await })
             .await
     }

@@ -82,6 +82,7 @@ impl Request {
             | Self::Confirm(_)
             | Self::Checkpoint(_)
             | Self::Ready(_)
+            | Self::Attendance(_)
             | Self::Ballot(_)
             | Self::Force(_)
             | Self::Scan(_)

@@ -55,17 +55,25 @@ pub enum State {
     Standby,
     /// It should run, and has no process.
     Missing,
+    /// Its gateway runs, but no handler takes its calls.
+    Unattended,
     /// It has no process here, but runs on another host or is excused.
     Stopped,
     /// Only its host's config names it.
     Unseen,
 }
 
+impl Row {
+    pub fn is_missed(&self) -> bool {
+        matches!(self.state, State::Missing | State::Unattended)
+    }
+}
+
 pub fn run(args: Args) -> Result<bool> {
     let question = Question { servers: Some(true), streams: true, ..Question::default() };
     let survey = args.reach.survey(&question)?;
     let rows = rows(&survey, &args.excused);
-    let is_well = rows.iter().all(|it| it.state != State::Missing);
+    let is_well = !rows.iter().any(Row::is_missed);
     if args.json {
         text::print_json(&rows)?;
     } else if rows.is_empty() {
@@ -95,7 +103,9 @@ pub fn rows(survey: &Survey, excused: &Excused) -> Vec<Row> {
             Presence::Starting => State::Starting,
             Presence::Standby => State::Standby,
             Presence::Unseen => State::Unseen,
-            _ if runs_elsewhere || excused.may_be_missing.contains(&it.name) => State::Stopped,
+            _ if excused.may_be_missing.contains(&it.name) => State::Stopped,
+            Presence::Unattended => State::Unattended,
+            Presence::Missing if runs_elsewhere => State::Stopped,
             Presence::Missing => State::Missing,
         };
         let Server { name: server, service, bytes, successors, lists_callers, .. } = it;

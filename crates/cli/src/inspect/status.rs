@@ -113,11 +113,13 @@ impl<'a> Status<'a> {
     }
 
     fn note_missing(&mut self, mut servers: Vec<services::Row>) {
-        servers.retain(|it| it.state == services::State::Missing);
+        servers.retain(services::Row::is_missed);
         for host in &mut self.hosts {
             let own = servers.iter().filter(|it| it.host == host.host);
             let names = text::list(own.map(|it| text::name(&it.server)));
-            host.notes.extend((!names.is_empty()).then(|| format!("no process runs {names}")));
+            host.notes.extend(
+                (!names.is_empty()).then(|| format!("no process handles the calls to {names}")),
+            );
         }
         self.missing_servers = servers;
     }

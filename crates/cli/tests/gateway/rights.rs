@@ -86,3 +86,21 @@ async fn a_second_gateway_waits_for_the_address_and_takes_over() {
     let is_open = async |it: &Gateway| it.get("/v1/status").await["services"]["berths"] == true;
     eventually(async || is_open(&gateway).await).await;
 }
+
+#[tokio::test]
+async fn a_store_whose_handlers_have_gone_is_missed_until_one_polls() {
+    let (fleet, gateway) =
+        start(&["--store", "berths", "--store", "joined", "--idle-ms", "100"]).await;
+    let shows = async |code, states: [&str; 3]| {
+        let mut services = amalgam(&["services", "--json", "--socket"]);
+        let said = services.arg(fleet.cluster.socket(0)).output().await.unwrap();
+        let rows: Vec<serde_json::Value> = serde_json::from_slice(&said.stdout).unwrap();
+        said.status.code() == Some(code) && rows.iter().map(|it| &it["state"]).eq(states)
+    };
+    gateway.ok("/v1/services/berths/next-call", json!({"wait_ms": 1})).await;
+    eventually(async || shows(1, ["unattended", "running", "running"]).await).await;
+    tokio::select! {
+        _ = gateway.post("/v1/services/berths/next-call", json!({"wait_ms": 65535})) => panic!("no call"),
+        () = eventually(async || shows(0, ["running"; 3]).await) => {}
+    }
+}

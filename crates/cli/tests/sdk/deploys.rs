@@ -51,7 +51,7 @@ async fn a_server_without_a_process_is_missed_until_it_is_retired() {
     fleet.await_services(1, &["missing"]).await;
     eventually(async || fleet.ask("status --may-be-missing kv").await.0 == 0).await;
     let said = fleet.operate("status").await.unwrap_err();
-    assert!(said.contains("no process runs kv") && said.contains("amalgam retire"), "{said}");
+    assert!(said.contains("the calls to kv") && said.contains("amalgam retire"), "{said}");
 
     let mut retire = amalgam(&["retire", "kv", "--delete-its-data", "--socket"]);
     assert!(retire.arg(fleet.cluster.socket(1)).status().await.unwrap().success());

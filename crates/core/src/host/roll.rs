@@ -20,6 +20,7 @@ impl Host {
         let describe = |name: &String| {
             let server = cx.servers.named(name).map(|it| &cx.servers[it]);
             let presence = match server {
+                Some(it) if it.is_unattended => Presence::Unattended,
                 Some(it) if it.ready().is_some() => Presence::Running,
                 Some(it) if it.is_held() && it.duty == Duty::Standby => Presence::Standby,
                 Some(it) if it.is_held() => Presence::Starting,

@@ -147,7 +147,17 @@ impl Host {
                 let restored_in = descent.and_then(|it| it.restored_in);
                 let rescued_in = descent.and_then(|it| it.rescued_in());
                 let cluster = Some(cx.config.cluster);
-                cx.notify(session, Welcome { host, hosts, cluster, restored_in, rescued_in });
+                cx.notify(
+                    session,
+                    Welcome {
+                        host,
+                        hosts,
+                        cluster,
+                        restored_in,
+                        rescued_in,
+                        takes_attendance: Some(true),
+                    },
+                );
             }
             _ if !sessions.contains(&session) => return Err(Violation("say hello first".into())),
 
@@ -222,6 +232,7 @@ impl Host {
             Request::Reload(reload) => cx.refuse(session, reload.tag, "that is for the driver"),
             Request::CutMarked(marked) => self.backups.handle_marked(session, marked),
             Request::Previewed(_) => streams.handle_previewed(session),
+            Request::Attendance(it) => cx.servers.note_unattended(session, it.is_unattended),
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Write(write) => {
                 let bulk_bytes = write.txn.is_none().then_some(write.data.len());

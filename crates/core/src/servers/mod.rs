@@ -59,6 +59,8 @@ pub(crate) struct Server {
     pub duty: Duty,
     /// Its present process has waited for the name while another held it.
     pub was_spare: bool,
+    /// Its present process has said that no handler takes its calls.
+    pub is_unattended: bool,
     /// Its present process has been called, and so may have data in its memory.
     pub was_called: bool,
     /// It has voted for changes that are only there.
@@ -390,6 +392,12 @@ impl Servers {
     pub fn note_scan(&mut self, session: SessionId) {
         if let Some(id) = self.of(session) {
             self.servers[id.0].steps += 1;
+        }
+    }
+
+    pub fn note_unattended(&mut self, session: SessionId, is_unattended: bool) {
+        if let Some(id) = self.of(session) {
+            self.servers[id.0].is_unattended = is_unattended;
         }
     }
 

@@ -64,6 +64,7 @@ struct State {
     is_expelled: bool,
     /// The term in which its cluster began, if that was restored or rescued.
     first_term: u64,
+    takes_attendance: bool,
     host: HostId,
 }
 
@@ -156,11 +157,17 @@ impl Link {
         match first.await? {
             Notice::Welcome(welcome) => {
                 link.state().host = welcome.host;
+                link.state().takes_attendance = welcome.takes_attendance();
                 link.state().first_term = welcome.restored_in().max(welcome.rescued_in());
                 Ok((link, socket, welcome))
             }
             other => Err(unexpected(other)),
         }
+    }
+
+    /// An earlier daemon would close the connection.
+    pub fn takes_attendance(&self) -> bool {
+        self.state().takes_attendance
     }
 
     /// Sends a request that has no answer.

@@ -9,7 +9,7 @@ use std::{
 
 use amalgam_wire::{
     Abort, Reason,
-    local::{AskFirstHost, Notice, Redeem},
+    local::{AskFirstHost, Attendance, Notice, Redeem},
 };
 use bytes::Bytes;
 use futures::{
@@ -78,6 +78,14 @@ impl<T> Door<T> {
     /// Whether its server is connected to the daemon and has recovered.
     pub fn is_open(&self) -> bool {
         lock(&self.0).as_ref().is_some_and(|visitors| !visitors.link.is_closed())
+    }
+
+    /// For a gateway: tells operators whether the server's calls find no handler. A new connection forgets that.
+    #[doc(hidden)]
+    pub fn say_unattended(&self, is_unattended: bool) {
+        if let Some(visitors) = lock(&self.0).as_ref().filter(|it| it.link.takes_attendance()) {
+            visitors.link.send(Attendance { is_unattended });
+        }
     }
 
     /// Redeems a token, and runs `work` as a handler of the server: on its task, to its end even if
