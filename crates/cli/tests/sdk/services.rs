@@ -121,9 +121,8 @@ async fn a_second_process_on_the_same_host_takes_over_when_the_first_ends() {
     fleet.wait_for_server(1, "shelf").await;
     fleet.service("add stock --is shelf@1").await;
     let second = fleet.start_process(1);
-    // By the time that one of a plain server has given up, this one would have too.
-    fleet.add_store(2, "shelf", Durability::Recoverable).await;
-    fleet.start_process(2).await.unwrap();
+    let is_waiting = |said: String| said.contains("running, 1 waiting");
+    eventually(async || fleet.operate("services").await.is_ok_and(is_waiting)).await;
     fleet.stock(0, "put tea 5").await;
     assert!(!second.is_finished());
     first.abort();

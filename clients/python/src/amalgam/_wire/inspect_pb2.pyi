@@ -15,6 +15,7 @@ class Presence(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     PRESENCE_STANDBY: _ClassVar[Presence]
     PRESENCE_MISSING: _ClassVar[Presence]
     PRESENCE_UNSEEN: _ClassVar[Presence]
+    PRESENCE_UNATTENDED: _ClassVar[Presence]
 
 class Phase(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -34,6 +35,7 @@ PRESENCE_STARTING: Presence
 PRESENCE_STANDBY: Presence
 PRESENCE_MISSING: Presence
 PRESENCE_UNSEEN: Presence
+PRESENCE_UNATTENDED: Presence
 PHASE_WORKING: Phase
 PHASE_VOTING: Phase
 PHASE_VOTED: Phase

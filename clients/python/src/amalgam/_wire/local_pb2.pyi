@@ -21,7 +21,7 @@ CAUTION_WARY: Caution
 CAUTION_JAMMED: Caution
 
 class RequestFrame(_message.Message):
-    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "ask_first_host", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "locks_kept", "write", "force", "scan", "move_tail", "follow", "cut_marked", "previewed", "deadlock", "ask_status", "inspect", "reload", "seize", "terminate")
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "ask_first_host", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "attendance", "locks_kept", "write", "force", "scan", "move_tail", "follow", "cut_marked", "previewed", "deadlock", "ask_status", "inspect", "reload", "seize", "terminate")
     HELLO_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
@@ -41,6 +41,7 @@ class RequestFrame(_message.Message):
     REPLY_FIELD_NUMBER: _ClassVar[int]
     BALLOT_FIELD_NUMBER: _ClassVar[int]
     QUIT_FIELD_NUMBER: _ClassVar[int]
+    ATTENDANCE_FIELD_NUMBER: _ClassVar[int]
     LOCKS_KEPT_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
@@ -74,6 +75,7 @@ class RequestFrame(_message.Message):
     reply: Reply
     ballot: Ballot
     quit: Quit
+    attendance: Attendance
     locks_kept: LocksKept
     write: Write
     force: Force
@@ -88,7 +90,7 @@ class RequestFrame(_message.Message):
     reload: Reload
     seize: Seize
     terminate: Terminate
-    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., locks_kept: _Optional[_Union[LocksKept, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., attendance: _Optional[_Union[Attendance, _Mapping]] = ..., locks_kept: _Optional[_Union[LocksKept, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
     __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "plan_report", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "keep_locks", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "bookmark", "deadlock", "status", "inspected", "reloaded")
@@ -159,18 +161,20 @@ class Hello(_message.Message):
     def __init__(self, version: _Optional[int] = ..., hides_ids: _Optional[bool] = ..., waits_for_name: _Optional[bool] = ...) -> None: ...
 
 class Welcome(_message.Message):
-    __slots__ = ("host", "hosts", "cluster", "restored_in", "rescued_in")
+    __slots__ = ("host", "hosts", "cluster", "restored_in", "rescued_in", "takes_attendance")
     HOST_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     RESTORED_IN_FIELD_NUMBER: _ClassVar[int]
     RESCUED_IN_FIELD_NUMBER: _ClassVar[int]
+    TAKES_ATTENDANCE_FIELD_NUMBER: _ClassVar[int]
     host: int
     hosts: int
     cluster: int
     restored_in: int
     rescued_in: int
-    def __init__(self, host: _Optional[int] = ..., hosts: _Optional[int] = ..., cluster: _Optional[int] = ..., restored_in: _Optional[int] = ..., rescued_in: _Optional[int] = ...) -> None: ...
+    takes_attendance: bool
+    def __init__(self, host: _Optional[int] = ..., hosts: _Optional[int] = ..., cluster: _Optional[int] = ..., restored_in: _Optional[int] = ..., rescued_in: _Optional[int] = ..., takes_attendance: _Optional[bool] = ...) -> None: ...
 
 class Refused(_message.Message):
     __slots__ = ("tag", "why")
@@ -517,6 +521,12 @@ class Attached(_message.Message):
 class Ready(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class Attendance(_message.Message):
+    __slots__ = ("is_unattended",)
+    IS_UNATTENDED_FIELD_NUMBER: _ClassVar[int]
+    is_unattended: bool
+    def __init__(self, is_unattended: _Optional[bool] = ...) -> None: ...
 
 class Invoke(_message.Message):
     __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent", "has_lineage", "callers", "tasks", "owner", "caller", "is_read_only", "passes_after")
