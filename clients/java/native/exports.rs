@@ -158,9 +158,13 @@ macro_rules! export {
 }
 
 export! {
-    fn connect(env, socket: JString) -> jlong {
+    fn connect(env, socket: JString, birth_host: jint) -> jlong {
         let socket = PathBuf::from(text(env, &socket)?);
-        Ok(HOSTS.add((wait(Host::connect(&socket))?, socket.clone(), Suspensions::new(socket))))
+        let mut host = wait(Host::connect(&socket))?;
+        if let Ok(birth_host) = birth_host.try_into() {
+            host = host.with_birth_host(birth_host);
+        }
+        Ok(HOSTS.add((host, socket.clone(), Suspensions::new(socket))))
     }
 
     fn disconnect(_env, host: jlong) -> () {

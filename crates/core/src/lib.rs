@@ -13,6 +13,7 @@ mod fencing;
 mod gossip;
 mod host;
 mod inspect;
+mod migration;
 mod news;
 mod observer;
 mod overload;

@@ -67,6 +67,8 @@ pub struct Outbox {
     outputs: VecDeque<Output>,
     /// The notices to [planners](SessionId::planner), which never leave the host.
     for_planners: VecDeque<Notice>,
+    /// Those to [remote](SessionId::remote) sessions, which leave as messages.
+    for_remote: VecDeque<(SessionId, Notice)>,
     /// What the driver had left after the last turn, and what has been reserved in this one.
     unread_bytes: FxHashMap<Recipient, usize>,
     counters: FxHashMap<&'static str, u64>,
@@ -100,7 +102,10 @@ impl Outbox {
         {
             self.fit_abort(Recipient::Session(session), abort);
         }
-        self.push(Output::Notice(session, notice));
+        match session.is_remote() {
+            true => self.for_remote.push_back((session, notice)),
+            false => self.push(Output::Notice(session, notice)),
+        }
     }
 
     /// Queues a message for another host.
@@ -142,6 +147,7 @@ impl Outbox {
                 "messages_inquiries"
             }
             Message::Ping(_) | Message::Pong(_) | Message::Digest(_) => "messages_pings",
+            Message::Forwarded(_) | Message::Hot(_) => "messages_owners",
             Message::Watermarks(_) => "messages_watermarks",
             Message::Replica(_) => "messages_replicas",
             Message::Deadlock(_) => "messages_detectors",
@@ -180,6 +186,11 @@ impl Outbox {
         self.for_planners.pop_front()
     }
 
+    /// Takes the oldest notice to a remote session.
+    pub fn poll_for_remote(&mut self) -> Option<(SessionId, Notice)> {
+        self.for_remote.pop_front()
+    }
+
     /// After it has taken all outputs, the driver says for whom it still holds some. Everybody else
     /// is taken to have caught up.
     pub fn note_unread(&mut self, recipient: Recipient, bytes: usize) {
@@ -194,6 +205,10 @@ impl Outbox {
     /// Takes [room](crate::room) for a payload that is about to be queued. False if there is none.
     pub fn reserve(&mut self, recipient: Recipient, payload_bytes: usize) -> bool {
         let bytes = payload_bytes + OVERHEAD_BYTES;
+        let recipient = match recipient {
+            Recipient::Session(it) => it.remote_host().map_or(recipient, Recipient::Peer),
+            Recipient::Peer(_) => recipient,
+        };
         let unread_bytes = self.unread_bytes.entry(recipient).or_default();
         let fits = room::fits(bytes, *unread_bytes, UNREAD_BYTES_MAX);
         if fits {

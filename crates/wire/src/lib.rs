@@ -48,6 +48,25 @@ pub struct SessionId(pub u64);
 impl SessionId {
     /// No driver has so many connections.
     const PLANNER: u64 = 1 << 63;
+    const REMOTE: u64 = 1 << 62;
+    /// A remote session has its number below this bit, and its host from there on.
+    const HOST_SHIFT: u32 = 44;
+
+    /// The session, within the host, that stands in for an owner on another host.
+    pub fn remote(host: HostId, number: u64) -> Self {
+        let number = number % (1 << Self::HOST_SHIFT);
+        Self(Self::REMOTE | u64::from(host) << Self::HOST_SHIFT | number)
+    }
+
+    /// Whether it is [such a session](Self::remote), or the planner of one.
+    pub fn is_remote(self) -> bool {
+        self.0 & Self::REMOTE != 0
+    }
+
+    /// The owner's host, if it [is remote](Self::is_remote).
+    pub fn remote_host(self) -> Option<HostId> {
+        self.is_remote().then_some(((self.0 % Self::REMOTE) >> Self::HOST_SHIFT) as HostId)
+    }
 
     /// The session, within the host, that runs this connection's plans as their owner.
     pub fn planner(self) -> Self {

@@ -9,8 +9,8 @@ use std::{
 };
 
 use amalgam_sim::{
-    AMNESIA, Campaign, Case, Cost, DEFAULTS, EARLY_LOCKS, FAILOVER, NEVER_ROLLED_BACK, PLANS,
-    REVERT, Tracer, UNTUNED, VETOES, cost,
+    AMNESIA, Campaign, Case, Cost, DEFAULTS, EARLY_LOCKS, FAILOVER, MIGRATION, NEVER_ROLLED_BACK,
+    PLANS, REVERT, Tracer, UNTUNED, VETOES, cost,
 };
 
 #[derive(clap::Args)]
@@ -48,6 +48,9 @@ pub struct Args {
     /// Send crowds of plans to hot keys, in stores that pass their locks on early. This adds 2^56 to the seed
     #[arg(long)]
     early_locks: bool,
+    /// Owners often have their transactions born on other hosts. This adds 2^54 to the seed
+    #[arg(long)]
+    migration: bool,
     /// Draw no settings: give every host the default ones, and six replicas. This adds 2^47 to the seed
     #[arg(long, conflicts_with_all = ["revert", "vetoes"])]
     untuned: bool,
@@ -76,6 +79,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.seed |= if args.vetoes { VETOES } else { 0 };
     args.seed |= if args.plans { PLANS } else { 0 };
     args.seed |= if args.early_locks { EARLY_LOCKS } else { 0 };
+    args.seed |= if args.migration { MIGRATION } else { 0 };
     args.seed |= if args.failover { FAILOVER } else { 0 };
     args.seed |= if args.untuned { UNTUNED } else { 0 };
     args.seed |= if args.never_rolled_back { NEVER_ROLLED_BACK } else { 0 };

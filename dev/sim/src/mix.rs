@@ -88,6 +88,8 @@ pub struct Workload {
     pub has_plans: bool,
     /// Stores opt in, owners come in crowds, and most of their scripts want the first key of a store on their own host.
     pub has_early_locks: bool,
+    /// Owners have half of their transactions born on one of so many hosts, counted from the first.
+    pub birth_hosts: u32,
     /// How often a store asks for a bookmark, unless that is as rarely as by default.
     pub bookmark_bytes: Option<usize>,
 }
@@ -335,6 +337,7 @@ impl Workload {
             has_last_calls: false,
             has_plans: false,
             has_early_locks: false,
+            birth_hosts: 0,
             bookmark_bytes: None,
         }
     }

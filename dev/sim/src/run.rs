@@ -78,6 +78,9 @@ pub const PLANS: u64 = 1 << 52;
 /// With this bit the stores opt in to early locks, and owners come in crowds, whose plans want one key of their own host.
 pub const EARLY_LOCKS: u64 = 1 << 56;
 
+/// With this bit owners often have their transactions born on other hosts.
+pub const MIGRATION: u64 = 1 << 54;
+
 /// With this bit a run is short, and reverts one machine to a snapshot: its daemon, disk, servers and owners.
 pub const REVERT: u64 = 1 << 43;
 
@@ -119,7 +122,7 @@ pub fn is_set_back(seed: u64) -> bool {
 
 fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     let bits = TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER | VETOES | UNTUNED;
-    let mut dice = Dice::new(seed & !(bits | NEVER_ROLLED_BACK | PLANS | EARLY_LOCKS));
+    let mut dice = Dice::new(seed & !(bits | NEVER_ROLLED_BACK | PLANS | EARLY_LOCKS | MIGRATION));
     let is_untuned = seed & UNTUNED != 0;
     let mut mix = if is_untuned { Mix::draw_untuned } else { Mix::draw }(&mut dice, hosts);
     if seed & REVERT != 0 && seed & AMNESIA != 0 {
@@ -145,6 +148,7 @@ fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     if seed & EARLY_LOCKS != 0 {
         mix.suit_early_locks(&mut dice);
     }
+    mix.workload.birth_hosts = if seed & MIGRATION != 0 { mix.hosts() } else { 0 };
     // Their forces leave less for a power loss to take, so most runs have few.
     mix.workload.bookmark_bytes = [None, Some(200), None, Some(2000), None][(seed % 5) as usize];
     (mix, dice)

@@ -43,7 +43,19 @@ public final class Amalgam implements AutoCloseable {
   /** Connects to a daemon's Unix socket, and again whenever that daemon has restarted. */
   public static Amalgam connect(Path socket) {
     Native.load();
-    return new Amalgam(Native.connect(socket.toString()));
+    return new Amalgam(Native.connect(socket.toString(), -1));
+  }
+
+  /**
+   * The same, and all its transactions are born on that host, whose log then decides them. So the
+   * failure of this machine leaves no other in doubt. Each request takes one more round trip.
+   */
+  public static Amalgam connect(Path socket, int birthHost) {
+    if (birthHost < 0) {
+      throw new IllegalArgumentException("a host's number cannot be negative: " + birthHost);
+    }
+    Native.load();
+    return new Amalgam(Native.connect(socket.toString(), birthHost));
   }
 
   /** This host's number in the cluster. */

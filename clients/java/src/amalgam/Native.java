@@ -49,7 +49,8 @@ final class Native {
     }
   }
 
-  static native long connect(String socket);
+  /** A negative birth host is none. */
+  static native long connect(String socket, int birthHost);
 
   static native void disconnect(long host);
 

@@ -173,6 +173,10 @@ class Host:
         """See `AsyncHost.with_traceparent`."""
         return self._around(self._host.with_traceparent(traceparent))
 
+    def with_birth_host(self, host: int | None) -> Self:
+        """See `AsyncHost.with_birth_host`."""
+        return self._around(self._host.with_birth_host(host))
+
     # `AsyncHost.transaction` says why `can_yield` is off, and what it gains. See journal/clogs.md.
     def transaction(
         self, *, age: int | None = None, can_yield: bool = False

@@ -117,6 +117,7 @@ class AsyncHost:
         self._receipts = Receipts()
         self._label: str | None = None
         self._traceparent: str | None = None
+        self._birth_host: int | None = None
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy for another process has the settings, and makes connections of its own."""
@@ -138,6 +139,18 @@ class AsyncHost:
         """
         twin = self._twin()
         twin._traceparent = traceparent
+        return twin
+
+    def with_birth_host(self, host: int | None) -> Self:
+        """A host on the same connections, whose transactions are born on that host.
+
+        Its log then decides them, so the failure of this machine leaves nobody in doubt. Each
+        request takes one more round trip, and they cannot take a checkpoint or be handed over.
+        """
+        if host is not None and (type(host) is not int or not 0 <= host < 2**32):
+            raise ValueError(f"a birth host is the number of a host, not {host!r}")
+        twin = self._twin()
+        twin._birth_host = host
         return twin
 
     # In a simulated fleet at its limit, under an earlier form of the rule, `can_yield` took p99
@@ -320,6 +333,7 @@ class AsyncHost:
             can_yield=can_yield,
             label=self._label,
             traceparent=self._traceparent,
+            birth_host=self._birth_host,
         )
 
     @asynccontextmanager
@@ -355,6 +369,12 @@ class AsyncHost:
             tx._drop()
             raise Refused(
                 "this host's daemon is too old to run plans: upgrade it to 0.4.0, or use `transact`"
+            )
+        if isinstance(request, local.Begin) and self._birth_host not in (None, begun.txn.birth):
+            tx._drop()
+            raise Refused(
+                "this host's daemon is too old to begin a transaction on another host: "
+                "upgrade it to 0.4.0"
             )
         return tx
 

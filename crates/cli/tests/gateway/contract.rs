@@ -121,6 +121,17 @@ async fn transact_commits_all_calls_or_none_and_only_once() {
 }
 
 #[tokio::test]
+async fn a_request_may_name_its_birth_host() {
+    let (_fleet, gateway) = start(&[]).await;
+    let calls = json!({"calls": [cells("put k 1")], "birth_host": 2});
+    gateway.ok("/v1/transact", calls.clone()).await;
+    let begun = gateway.ok("/v1/transactions", json!({"birth_host": 2})).await;
+    for answer in [begun, gateway.ok("/v1/plan", calls).await] {
+        assert!(answer["id"].as_str().unwrap().starts_with("2."), "{answer}");
+    }
+}
+
+#[tokio::test]
 async fn a_plan_says_which_call_was_rejected_and_why() {
     let (fleet, gateway) = start(&[]).await;
     let plan = json!({"calls": [cells("put k lost"), cells("reject")]});

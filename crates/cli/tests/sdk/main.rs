@@ -18,6 +18,7 @@ mod limits;
 mod long_work;
 mod loose_ends;
 mod meter;
+mod migration;
 mod once;
 mod oversize;
 mod owners;

@@ -2,6 +2,7 @@
 
 mod admit;
 mod lost_terms;
+mod migration;
 mod opening;
 mod plans;
 mod planted;
@@ -33,6 +34,7 @@ use crate::{
     gossip::Gossip,
     inspect::Inspector,
     log::Storage,
+    migration::{Forwarder, StandIns, Thermometer},
     overload::Admission,
     peers::Peers,
     plans::Plans,
@@ -48,6 +50,9 @@ pub struct Host {
     cx: Context,
     txns: Manager,
     plans: Plans,
+    forwarder: Forwarder,
+    stand_ins: StandIns,
+    thermometer: Thermometer,
     fencing: Fencing,
     failover: Failover,
     transfers: Transfers,
@@ -98,6 +103,9 @@ impl Host {
             gossip: Gossip::new(now, seed),
             txns: Manager::default(),
             plans: Plans::default(),
+            forwarder: Forwarder::new(seed),
+            stand_ins: StandIns::default(),
+            thermometer: Thermometer::default(),
             fencing: Fencing::default(),
             failover: Failover::default(),
             transfers: Transfers::default(),
@@ -163,6 +171,10 @@ impl Host {
 
     /// Aborts a call's transaction instead of making the call.
     pub fn push_back(&mut self, session: SessionId, call: &Call, abort: Abort) {
+        if call.within.is_none() && self.forwarder.is_owner(session, call.txn) {
+            self.forwarder.abort(&mut self.cx, session, call.txn, abort);
+            return self.serve(session, call.clone().into());
+        }
         self.txns.push_back(&mut self.cx.for_txns(), session, call, abort);
     }
 
@@ -269,6 +281,8 @@ impl Host {
             self.compare();
             self.lost_terms.flush(&mut self.cx, self.txns.table());
             self.flush_admission();
+            self.forwarder.flush(&mut self.cx);
+            self.stand_ins.flush(&mut self.cx);
             if self.cx.runs(self.inspector.is_idle()) {
                 self.answer_inspectors();
             }
@@ -325,7 +339,7 @@ impl Host {
     }
 
     fn has_finished(&self) -> bool {
-        self.txns.len() == 0 && self.cx.replicas.is_all_forced()
+        self.txns.len() == 0 && !self.forwarder.is_busy() && self.cx.replicas.is_all_forced()
     }
 
     /// Says how much the driver keeps of a damaged log, for an operator to see.
@@ -364,6 +378,8 @@ impl Host {
             self.transfers.wake_at(),
             self.stopping.wake_at(),
             self.routes.wake_at(),
+            self.forwarder.wake_at(),
+            self.stand_ins.wake_at(),
             self.admission.wake_at(),
             self.cx.marks.wake_at(),
             self.detector.wake_at(),

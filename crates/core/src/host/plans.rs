@@ -6,9 +6,10 @@ use super::Host;
 use crate::{SessionId, plans::Step};
 
 impl Host {
-    /// The plans that have begun and not ended, each with its owner and the tag of its request to begin.
+    /// The plans that have begun and not ended, each with its owner and the tag of its request to begin. A remote
+    /// owner has the number of its own connection.
     pub fn running_plans(&self) -> impl Iterator<Item = (SessionId, u64, TxnId)> {
-        self.plans.running()
+        self.plans.running().map(|(owner, tag, txn)| (self.stand_ins.owner(owner), tag, txn))
     }
 
     /// Lets the planners take one step, or hear one answer. False if they have neither.

@@ -72,6 +72,8 @@ impl Host {
                 self.stopping.handle_link_lost(peer);
                 self.failover.handle_link_lost(now, peer);
                 self.routes.handle_link_lost(peer);
+                self.forwarder.handle_link_lost(cx, peer);
+                self.stand_ins.handle_link_lost(cx, peer);
                 self.inspector.handle_link_lost(cx, peer);
                 self.succession.handle_link_lost(cx, peer);
             }
@@ -103,7 +105,7 @@ impl Host {
         }
     }
 
-    fn handle_request(
+    pub(super) fn handle_request(
         &mut self,
         session: SessionId,
         mut request: Request,
@@ -120,6 +122,11 @@ impl Host {
         if let Some(refusal) = crate::txn::refusal_for_snapshot(cx, &request) {
             cx.notify(session, refusal);
             return Ok(());
+        }
+        if sessions.contains(&session) {
+            let for_here = self.forwarder.handle_request(cx, txns.intake(), session, request);
+            let Some(for_here) = for_here else { return Ok(()) };
+            request = for_here;
         }
         if self.plans.take_request(&mut cx.out, txns, session, &mut request) {
             return Ok(());
@@ -165,6 +172,7 @@ impl Host {
                 admission.handle_begin(cx.now, session, begin, &cx.config, &mut cx.out)
             }
             Request::Reply(ref reply) => {
+                self.thermometer.note_reply(cx, txns, session, reply);
                 if let Some(bytes) = reply.live_bytes {
                     streams.note_live_bytes(cx, session, bytes);
                 }
@@ -351,6 +359,9 @@ impl Host {
             Message::Locate(locate) => self.routes.handle_locate(cx, from, locate),
             Message::Located(located) => self.routes.handle_located(from, located),
 
+            Message::Forwarded(forwarded) => self.handle_forwarded(from, forwarded),
+            Message::Hot(hot) => self.forwarder.handle_hot(cx.now, from, hot),
+
             Message::AskToStop(_) => self.stopping.handle_ask(from),
             Message::MayStop(_) => self.stopping.handle_answer(from),
 
@@ -387,7 +398,7 @@ impl Host {
         self.handle_disconnected(session);
     }
 
-    fn handle_disconnected(&mut self, session: SessionId) {
+    pub(super) fn handle_disconnected(&mut self, session: SessionId) {
         let Self { cx, txns, streams, detector, sessions, .. } = self;
         sessions.remove(&session);
         cx.users.remove(&session);
@@ -397,6 +408,7 @@ impl Host {
         self.inspector.handle_disconnected(session);
         streams.handle_disconnected(session);
         self.bulk.handle_disconnected(session);
+        self.forwarder.handle_disconnected(cx, session);
         self.succession.handle_disconnected(session);
         let server = cx.servers.release(session);
         txns.handle_disconnected(&mut cx.for_txns(), session, server);
@@ -478,7 +490,7 @@ impl Host {
                 self.close(session, why.into());
             } else if let Some((session, call, abort)) = self.routes.poll() {
                 self.make_call(session, call, abort);
-            } else if self.advance_plans() {
+            } else if self.advance_stand_ins() || self.advance_plans() {
             } else if let Some(event) = self.txns.poll_event() {
                 self.handle_txn_event(event);
             } else if let Some((session, request)) = self.bulk.poll(&self.cx) {

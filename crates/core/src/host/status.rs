@@ -73,6 +73,8 @@ impl Host {
             .extend((!self.streams.is_idle(&self.cx.servers)).then(|| "a force or a scan".into()));
         leftovers.extend((self.admission.len() > 0).then(|| "a request to begin".into()));
         leftovers.extend(self.plans.running().map(|(_, _, txn)| format!("the plan {txn}")));
+        leftovers.extend(self.forwarder.wake_at().map(|_| "a channel to a birth host".into()));
+        leftovers.extend(self.stand_ins.wake_at().map(|_| "a channel to remote owners".into()));
         leftovers.extend((self.cx.marks.len() > 0).then(|| "a mark".into()));
         leftovers.extend(self.detector.wake_at().map(|_| "a wait or a search".into()));
         leftovers

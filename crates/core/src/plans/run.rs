@@ -206,6 +206,13 @@ impl Run {
         }
         match (tag, answer) {
             _ if matches!(self.stage, Stage::Aborted(_)) => {}
+            // This abort may be unforced, on a machine that was rolled back from a history in which the plan has
+            // committed. A remote owner outlives that, so only the manager may answer its Commit.
+            (_, Answer::Aborted(abort))
+                if self.owner.is_remote() && !planted!("remote-plan-abort-unforced") =>
+            {
+                self.fail(abort, steps);
+            }
             (_, Answer::Aborted(abort)) => self.stage = Stage::Aborted(abort.into()),
             _ if matches!(self.stage, Stage::Failing) => {}
             (Tag::Call(place), Answer::Reply(reply)) => {

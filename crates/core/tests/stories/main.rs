@@ -26,6 +26,7 @@ mod late_messages;
 mod lines;
 mod log_limits;
 mod lost_calls;
+mod migration;
 mod offers;
 mod old_copies;
 mod old_epochs;

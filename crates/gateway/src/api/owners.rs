@@ -42,6 +42,7 @@ impl Gateway {
         &self,
         timeout_ms: Option<NonZeroU32>,
         label: Option<String>,
+        birth_host: Option<u32>,
         headers: &HeaderMap,
     ) -> Host {
         let mut host = self.host.clone();
@@ -50,6 +51,9 @@ impl Gateway {
         }
         if let Some(label) = label {
             host = host.with_label(label);
+        }
+        if let Some(birth_host) = birth_host {
+            host = host.with_birth_host(birth_host);
         }
         if let Some(parent) = headers.get("traceparent").and_then(|it| it.to_str().ok()) {
             host = host.with_traceparent(parent);
@@ -120,6 +124,8 @@ struct Begin {
     can_yield: bool,
     /// Free text that `amalgam txn` and `amalgam slow` show.
     label: Option<String>,
+    /// The host on which it is born, and whose log decides it. The default is the gateway's own host.
+    birth_host: Option<u32>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -142,7 +148,9 @@ async fn begin(
     Json(it): Json<Begin>,
 ) -> Response<Begun> {
     let idle = gateway.idle(it.idle_ms)?;
-    let host = gateway.host_with(it.timeout_ms, it.label, &headers).with_yielding(it.can_yield);
+    let host = gateway
+        .host_with(it.timeout_ms, it.label, it.birth_host, &headers)
+        .with_yielding(it.can_yield);
     let txn = host.begin_aged(it.age).await?;
     // The handle holds the id, and the client may be on a machine that outlives a rollback of this one.
     txn.proved_id().await?;
@@ -266,6 +274,8 @@ struct Transact {
     once: Option<Once>,
     /// Free text that `amalgam txn` and `amalgam slow` show.
     label: Option<String>,
+    /// The host on which it is born, and whose log decides it. The default is the gateway's own host.
+    birth_host: Option<u32>,
 }
 
 /// Makes the request safe to send again: for 24 hours, a repeat gets the saved replies and does nothing.
@@ -304,7 +314,8 @@ async fn transact(
     if it.calls.len() > CALLS_MAX {
         return Err(Error::Refused(format!("one request may have {CALLS_MAX} calls")).into());
     }
-    let (host, calls) = (gateway.host_with(it.timeout_ms, it.label, &headers), &it.calls);
+    let (host, calls) =
+        (gateway.host_with(it.timeout_ms, it.label, it.birth_host, &headers), &it.calls);
     let work = |txn: Caller| async move {
         let mut replies = Vec::new();
         for call in calls {

@@ -26,6 +26,8 @@ struct Plan {
     once: Option<Once>,
     /// Free text that `amalgam txn` and `amalgam slow` show.
     label: Option<String>,
+    /// The host on which it is born, and whose log decides it. The default is that of a hot store that it calls, or else the gateway's own.
+    birth_host: Option<u32>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -49,7 +51,7 @@ async fn plan(
     Json(it): Json<Plan>,
 ) -> Response<Committed> {
     let (host, mut plan) =
-        (gateway.host_with(it.timeout_ms, it.label, &headers), amalgam::Plan::new());
+        (gateway.host_with(it.timeout_ms, it.label, it.birth_host, &headers), amalgam::Plan::new());
     it.calls.into_iter().try_for_each(|call| call.add_to(&mut plan))?;
     let committed = match it.once {
         Some(once) => host.run_plan_once(&once.into(), &plan).await?,

@@ -65,6 +65,7 @@ pub struct Host {
     traceparent: Option<Arc<str>>,
     /// The stores, in a clone whose transactions are snapshots.
     snapshot: Option<Arc<[StoreName]>>,
+    birth_host: Option<HostId>,
     /// What its transactions begin with, in a clone that runs a plan.
     plan: Option<Arc<local::Plan>>,
 }
@@ -100,6 +101,7 @@ impl Host {
             label: None,
             traceparent: None,
             snapshot: None,
+            birth_host: None,
             plan: None,
         })
     }
@@ -150,6 +152,15 @@ impl Host {
     /// A clone whose transactions are [snapshots](Self::snapshot) of these stores. One that reads another is vetoed.
     pub fn with_snapshot(&self, stores: impl IntoIterator<Item: Into<StoreName>>) -> Self {
         Self { snapshot: Some(stores.into_iter().map(Into::into).collect()), ..self.clone() }
+    }
+
+    /// A clone whose transactions are born on that host, whose log then decides them. So the failure of this machine
+    /// leaves nobody in doubt. Each request takes one more round trip, and they cannot
+    /// [checkpoint](Transaction::checkpoint) or be [handed over](Transaction::hand_over).
+    ///
+    /// Without this they are born here, except for plans that call a hot store, which are born at that store.
+    pub fn with_birth_host(&self, host: HostId) -> Self {
+        Self { birth_host: Some(host), ..self.clone() }
     }
 
     /// This host's place in the cluster.
@@ -286,6 +297,7 @@ impl Host {
             is_snapshot: self.snapshot.is_some().then_some(true),
             label: self.label.as_deref().map(Into::into),
             traceparent: self.traceparent.as_deref().map(Into::into),
+            birth_host: self.birth_host,
             plan: self.plan.as_deref().cloned().map(Box::new),
         };
         let begin = async { Transaction::begin(self, request, deadline).await };

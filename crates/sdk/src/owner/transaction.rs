@@ -20,6 +20,8 @@ use crate::{
 
 const NO_PLANS: &str =
     "this host's daemon is too old to run plans: upgrade it to 0.4.0, or use `transact`";
+const NO_MIGRATION: &str =
+    "this host's daemon is too old to begin a transaction on another host: upgrade it to 0.4.0";
 
 /// A transaction that this process owns. It makes calls like any [`Caller`], and is aborted if it
 /// is dropped.
@@ -36,12 +38,15 @@ pub struct Transaction {
 impl Transaction {
     pub(super) async fn begin(host: &Host, begin: Begin, deadline: Deadline) -> Result<Self> {
         let (link, timeout_ms) = (host.link().await?, begin.timeout_ms);
-        let has_plan = begin.plan.is_some();
+        let (has_plan, birth_host) = (begin.plan.is_some(), begin.birth_host);
         match link.ask(|tag| Begin { tag, ..begin }).await? {
             Notice::Begun(begun) => {
                 let txn = Self::new(&host.connection, link, begun, timeout_ms, deadline);
                 match begun.is_plan_proved {
                     None if has_plan => Err(Error::Refused(NO_PLANS.into())),
+                    _ if birth_host.is_some_and(|it| it != begun.txn.birth) => {
+                        Err(Error::Refused(NO_MIGRATION.into()))
+                    }
                     Some(true) => Ok(txn.proved()),
                     None | Some(false) => Ok(txn),
                 }

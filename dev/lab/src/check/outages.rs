@@ -52,7 +52,7 @@ impl<'a> Outages<'a> {
     /// When the attempt's coordinator may have had no majority, or the recorder no way to hear from it.
     /// A host of the attempt that is dead, silent or cut off is no excuse: the others must go on without it.
     pub fn excuses_for_deciding(&self, attempt: &Attempt) -> Vec<Span> {
-        let group = self.group(attempt.from);
+        let group = self.group(attempt.birth());
         let hides_majority = |fault: &&Fault| {
             let sidelined = sidelined(fault, &group);
             let mut majority = group.iter().filter(|member| !sidelined.contains(member));
@@ -60,7 +60,7 @@ impl<'a> Outages<'a> {
             !attempt.informants.is_empty() && majority.all(is_hidden)
         };
         let hidden = self.history.faults.iter().filter(hides_majority);
-        hidden.map(|fault| self.felt(fault)).chain(self.no_majority(attempt.from)).collect()
+        hidden.map(|fault| self.felt(fault)).chain(self.no_majority(attempt.birth())).collect()
     }
 
     /// When the operation's service may have been unable to learn that a transaction of `birth` is over, or
@@ -97,7 +97,7 @@ impl<'a> Outages<'a> {
             !matches!(fault.kind, FaultKind::CutLink | FaultKind::SlowDisk { .. })
                 && (attempt.begin_us..attempt.end_us).contains(&fault.at_us)
                 && fault.until_us() - fault.at_us > for_us
-                && sidelined(fault, &self.group(attempt.from)).contains(&attempt.from)
+                && sidelined(fault, &self.group(attempt.birth())).contains(&attempt.birth())
         };
         self.history.faults.iter().filter(is_loss).map(|fault| fault.at_us + LANDING_US).min()
     }
@@ -110,7 +110,8 @@ impl<'a> Outages<'a> {
                 &(self.stops_calls_from_us(fault, attempt)?..=u64::MAX),
             ))
         });
-        let places = attempt.ops.iter().flat_map(|op| self.places(op)).chain([(attempt.from, 0)]);
+        let places =
+            attempt.ops.iter().flat_map(|op| self.places(op)).chain([(attempt.birth(), 0)]);
         let stalls = BTreeSet::from_iter(places)
             .into_iter()
             .flat_map(|(host, from_us)| since(from_us, self.no_majority(host)));
@@ -121,7 +122,9 @@ impl<'a> Outages<'a> {
     /// owner gave up.
     pub fn gone_us(&self, attempt: &Attempt) -> u64 {
         let pauses = self.history.faults.iter().filter(|fault| fault.kind == FaultKind::Pause);
-        let spans = pauses.filter(|it| it.hosts.contains(&attempt.from)).map(|it| self.applied(it));
+        let is_on_the_way = |host: &u16| [attempt.from, attempt.birth()].contains(host);
+        let spans =
+            pauses.filter(|it| it.hosts.iter().any(is_on_the_way)).map(|it| self.applied(it));
         let ends = spans.filter(|span| span.contains(&attempt.end_us)).map(|span| *span.end());
         ends.fold(attempt.end_us, u64::max)
     }
@@ -168,7 +171,8 @@ impl<'a> Outages<'a> {
             // A history does not say which operation of its call made a nested one.
             let callers = attempt.ops.iter().filter(|it| op.nested && it.sent_us == op.sent_us);
             (is_killed && fault.hosts.contains(&host))
-                || (!op.nested && parts(fault, attempt.from, host))
+                || (!op.nested && parts(fault, attempt.birth(), host))
+                || attempt.from != attempt.birth() && parts(fault, attempt.from, attempt.birth())
                 || callers.flat_map(|it| self.candidates(it)).any(|it| parts(fault, it, host))
         };
         let stops = |op| self.places(op).filter(move |&(host, _)| is_stopped(op, host));

@@ -172,7 +172,7 @@ fn held(index: &Index, (attempt, op): Use) -> Option<Span> {
 fn hindrances(index: &Index, (attempt, op): Use) -> Vec<Span> {
     let unseen = index.outages.disturbances(attempt);
     let unseen = unseen.into_iter().map(|span| overlap(&span, &pending((attempt, op))));
-    let unheard = index.outages.excuses_for_freeing(attempt.from, op);
+    let unheard = index.outages.excuses_for_freeing(attempt.birth(), op);
     let unheard = unheard.into_iter().map(|span| overlap(&span, &(op.sent_us..=u64::MAX)));
     unseen.chain(unheard).filter(|span| !span.is_empty()).collect()
 }

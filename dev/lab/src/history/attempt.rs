@@ -69,7 +69,7 @@ pub struct Attempt {
     /// Which try, from 0.
     #[serde(rename = "try")]
     pub try_index: u32,
-    /// The birth host.
+    /// Its owner's host.
     pub from: u16,
     /// When the transaction was due; the same on every try.
     pub due_us: u64,
@@ -131,9 +131,14 @@ impl Attempt {
             && self.ops.iter().all(|op| op.done_us.is_none())
     }
 
-    /// Its birth host and the hosts that it called, some perhaps more than once.
+    /// Its birth host. That is taken to be its owner's if it never got an id.
+    pub fn birth(&self) -> u16 {
+        self.txn.and_then(|Txn(txn)| txn.birth.try_into().ok()).unwrap_or(self.from)
+    }
+
+    /// Its owner's host, its birth host and the hosts that it called, some perhaps more than once.
     pub fn hosts(&self) -> impl Iterator<Item = u16> {
-        self.ops.iter().map(|op| op.host).chain([self.from])
+        self.ops.iter().map(|op| op.host).chain([self.from, self.birth()])
     }
 
     /// Its name.

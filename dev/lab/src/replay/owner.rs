@@ -84,7 +84,7 @@ impl<'a> Owner<'a> {
             Err(Error::Unknown(txn)) => {
                 attempt.outcome = Outcome::Unknown;
                 let Worker { informants, run, .. } = self.worker;
-                attempt.informants = informants.if_only_some(from, run.hosts);
+                attempt.informants = informants.if_only_some(attempt.birth(), run.hosts);
                 let asked_at = clock.instant(attempt.end_us);
                 let resolved = informants.resolve(txn, || run.is_past_hope(asked_at));
                 attempt.resolved = Box::pin(resolved).await;
@@ -142,7 +142,8 @@ impl<'a> Owner<'a> {
 
     /// The host with the settings of this try.
     fn settle_on(&self, host: Host, try_index: u32) -> Host {
-        let Transaction { retries, timeout_ms, .. } = *self.transaction;
+        let Transaction { retries, timeout_ms, birth, .. } = *self.transaction;
+        let host = if let Some(birth) = birth { host.with_birth_host(birth.into()) } else { host };
         let host = if self.has_raced { host.with_calls_one_by_one(true) } else { host };
         let can_yield = Transaction::can_yield(retries, try_index);
         host.with_timeout(Duration::from_millis(timeout_ms.into())).with_yielding(can_yield)

@@ -94,8 +94,11 @@ pub struct Transaction {
     pub id: u64,
     /// When it is due.
     pub at_us: u64,
-    /// Its birth host, where the owner runs.
+    /// Where the owner runs.
     pub from: u16,
+    /// Our addition: the host on which its owner asks that it be born.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub birth: Option<u16>,
     /// Run in order.
     pub steps: Vec<Step>,
     /// Its steps do not depend on each other, and its owner needs no reply before the outcome.
@@ -116,7 +119,8 @@ impl Transaction {
     /// One that commits, with no retries and the default deadline.
     pub fn new(id: u64, at_us: u64, from: u16, steps: Vec<Step>) -> Self {
         let timeout_ms = Self::default_timeout_ms();
-        Self { id, at_us, from, steps, plan: false, end: End::Commit, retries: 0, timeout_ms }
+        let (birth, end) = (None, End::Commit);
+        Self { id, at_us, from, birth, steps, plan: false, end, retries: 0, timeout_ms }
     }
 
     /// Its owner's calls, if they can be sent as one plan. An owner that sleeps or does not commit must make them itself.
@@ -148,6 +152,7 @@ impl Transaction {
 
     fn check(&self, header: &Header) -> Result<(), String> {
         check_host(header, self.from)?;
+        self.birth.into_iter().try_for_each(|birth| check_host(header, birth))?;
         ops(&self.steps).try_for_each(|op| op.check(header))
     }
 }

@@ -70,6 +70,9 @@ pub struct Workload {
     /// the commit
     #[arg(long)]
     pub early_locks: bool,
+    /// Every owner asks that its transactions be born on this host
+    #[arg(long, value_name = "HOST")]
+    pub birth_host: Option<u16>,
     /// Nest all calls, in chains of so many; with 8 a transaction is one chain
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     pub depth: Option<u8>,
@@ -123,6 +126,7 @@ impl Workload {
             serial: false,
             plans: false,
             early_locks: false,
+            birth_host: None,
             depth: None,
             hot_keys_move: None,
             bursts: None,
@@ -258,8 +262,8 @@ impl Iterator for Transactions {
         };
         place.born += 1;
         *earliest = Reverse((place.advance(), index));
-        let Workload { retries, plans: plan, .. } = self.workload;
-        Some(Transaction { retries, plan, ..Transaction::new(id, at_us, place.host, steps) })
+        let Workload { retries, plans: plan, birth_host: birth, .. } = self.workload;
+        Some(Transaction { retries, plan, birth, ..Transaction::new(id, at_us, place.host, steps) })
     }
 }
 

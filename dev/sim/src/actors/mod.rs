@@ -217,6 +217,11 @@ impl Context<'_> {
         job
     }
 
+    /// What the truth calls the transaction that an owner has begun with this tag.
+    fn life(&self, txn: TxnId, tag: u64) -> TxnId {
+        self.truth.life_for(txn, (self.host, tag))
+    }
+
     fn draw_secret(&mut self) -> Bytes {
         [self.dice.any(), self.dice.any()].iter().flat_map(|half| half.to_le_bytes()).collect()
     }

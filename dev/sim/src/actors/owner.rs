@@ -17,7 +17,7 @@ use super::{
     plan::PlanTry,
     script::{Ending, Interlude, Script, decode},
 };
-use crate::{dice::ms, truth::require};
+use crate::{dice::ms, mix::Workload, truth::require};
 
 /// The timer between transactions. Any other is the courier's, or the tag of a Begin and the end of
 /// that transaction.
@@ -135,19 +135,29 @@ impl Owner {
     }
 
     fn begin(&mut self, cx: &mut Context) {
-        let (script, age) = match (&self.errand, self.retry.take()) {
+        let (mut script, age) = match (&self.errand, self.retry.take()) {
             (Some(errand), retry) => (errand.script.clone(), retry.map(|(_, age)| age)),
             _ if !cx.working || self.insistent || self.baton.is_some() => return,
             (None, Some((script, age))) => (script, Some(age)),
             (None, None) if cx.workload.has_early_locks && cx.dice.chance(850) => {
-                (cx.jobs.draw_hot_script(cx.host, cx.workload, cx.dice), None)
+                let has_to_move = cx.workload.birth_hosts > 0;
+                let host = if has_to_move { cx.dice.pick(&[0, 0, 0, 1]) } else { cx.host };
+                (cx.jobs.draw_hot_script(host, cx.workload, cx.dice), None)
             }
             (None, None) => (cx.jobs.draw_script(cx.workload, cx.dice), None),
         };
         let tag = self.next_tag();
         let can_yield = can_yield(self.insistent, tag).then_some(true);
         let timeout_ms = script.timeout.as_millis() as u32;
-        let begin = Begin { tag, timeout_ms, age, can_yield, ..Default::default() };
+        let Workload { birth_hosts, hosts_called, .. } = *cx.workload;
+        let birth_host = (birth_hosts > 0 && !self.insistent && cx.dice.chance(500)).then(|| {
+            let hosts = cx.dice.pick(&[birth_hosts, hosts_called]);
+            cx.dice.below(hosts)
+        });
+        if birth_host.is_some_and(|it| it != cx.host) {
+            script.interludes.retain(|(_, it)| *it == Interlude::Confirm);
+        }
+        let begin = Begin { tag, timeout_ms, age, can_yield, birth_host, ..Default::default() };
         let plans = if cx.workload.has_early_locks { 900 } else { 700 };
         if cx.workload.has_plans && !self.insistent && cx.dice.chance(plans) {
             if let Ending::Cancel(delay) | Ending::Die(delay) = script.ending {
@@ -180,6 +190,10 @@ impl Owner {
                 current.commit_asked_at = None;
             }
             (None, Some(baton)) => cx.truth.redeem(&baton.token, cx.host),
+            (None, None) if begun.txn.birth != cx.host => {
+                cx.count("sim_remote_owners");
+                cx.truth.disclose(cx.life(begun.txn, current.tag));
+            }
             (None, None) => {
                 cx.truth.begin(begun.txn, current.begun_at, current.script.timeout, cx.displaced);
                 if can_yield(self.insistent, current.tag) {
@@ -199,6 +213,7 @@ impl Owner {
         else {
             return;
         };
+        let life = cx.life(txn, current.tag);
         let interlude = current.script.interludes.get(current.next_interlude);
         if let Some(&(_, interlude)) = interlude.filter(|(done, _)| *done == current.next_stage) {
             current.next_interlude += 1;
@@ -206,7 +221,7 @@ impl Owner {
             if interlude == Interlude::Confirm {
                 current.calls.insert(self.tag);
                 current.is_confirming = true;
-                cx.truth.ask(txn);
+                cx.truth.ask(life);
                 return cx.send(Confirm { tag: self.tag, txn, within: None });
             }
             if interlude == Interlude::HandOver {
@@ -215,22 +230,22 @@ impl Owner {
                 return cx.send(HandOver { tag: self.tag, txn, secret });
             }
             current.commit_asked_at = Some(cx.now);
-            cx.truth.ask_commit(txn);
+            cx.truth.ask_commit(life);
             let timeout_ms = current.script.timeout.as_millis() as u32;
             cx.send(Checkpoint { tag: self.tag, txn, timeout_ms });
         } else if let Some(stage) = current.script.stages.get(current.next_stage) {
             current.next_stage += 1;
-            cx.truth.ask(txn);
+            cx.truth.ask(life);
             for &job in stage {
                 self.tag += 1;
                 current.calls.insert(self.tag);
-                let job = cx.tell(txn, None, job);
+                let job = cx.tell(life, None, job);
                 self.courier.call(job, self.tag, txn, None, cx);
             }
         } else {
             self.tag += 1;
             current.commit_asked_at = Some(cx.now);
-            cx.truth.ask_commit(txn);
+            cx.truth.ask_commit(life);
             cx.send(Commit { tag: self.tag, txn });
         }
     }
@@ -242,8 +257,9 @@ impl Owner {
         else {
             return;
         };
+        let life = cx.life(txn, current.tag);
         if matches!(returned.result.answer, Some(Answer::Reply(_))) {
-            cx.truth.disclose(txn);
+            cx.truth.disclose(life);
         }
         if let Some(sequence) = returned.receipt {
             cx.truth.note_receipt(TxnId { sequence, ..txn });
@@ -253,8 +269,8 @@ impl Owner {
                 self.hear_abort(&abort, cx);
                 return self.cancel(cx);
             }
-            _ if std::mem::take(&mut current.is_confirming) => cx.truth.confirm(txn),
-            Some(Answer::Reply(reply)) => cx.truth.show(txn, decode(&reply)),
+            _ if std::mem::take(&mut current.is_confirming) => cx.truth.confirm(life),
+            Some(Answer::Reply(reply)) => cx.truth.show(life, decode(&reply)),
             Some(Answer::Rejected(_)) | None => cx.count("sim_calls_rejected"),
         }
         if current.calls.is_empty() {
@@ -263,10 +279,16 @@ impl Owner {
     }
 
     fn hear_abort(&mut self, abort: &Abort, cx: &mut Context) {
-        let Some(Current { begun: Some(begun), script, .. }) = &self.current else { return };
+        let Some(current @ Current { begun: Some(begun), script, .. }) = &self.current else {
+            return;
+        };
+        let life = cx.life(begun.txn, current.tag);
         let needs =
             |host| script.stages.iter().flatten().any(|&job| cx.jobs.needs(job, host, cx.workload));
-        cx.truth.report_abort(begun.txn, abort, needs);
+        match current.commit_asked_at {
+            Some(_) => cx.truth.report_abort(life, abort, needs),
+            None => cx.truth.report_aborted_call(life, abort, needs),
+        }
         if abort.reason() == Reason::Deadlock || self.errand.is_some() {
             self.retry = Some((script.clone(), begun.age));
         }
@@ -281,7 +303,7 @@ impl Owner {
             }
             (None, _) => cx.count("sim_begins_refused"),
             (Some((begun, asked_at)), Outcome::Committed) => {
-                cx.truth.acknowledge(begun.txn);
+                cx.truth.acknowledge(cx.life(begun.txn, current.tag));
                 let waited_us = cx.now.since(asked_at).as_micros() as u64;
                 cx.deeds.push(Deed::Count("sim_commit_wait_us", waited_us));
                 let took_us = cx.now.since(current.begun_at).as_micros() as u64;
@@ -358,8 +380,8 @@ impl Owner {
     }
 
     fn cancel(&mut self, cx: &mut Context) {
-        if let Some(Current { begun: Some(Begun { txn, .. }), .. }) = self.current {
-            cx.truth.abandon(txn);
+        if let Some(Current { begun: Some(Begun { txn, .. }), tag, .. }) = self.current {
+            cx.truth.abandon(cx.life(txn, tag));
             cx.send(Cancel { txn });
         }
         self.rest(cx);
@@ -402,6 +424,8 @@ impl Actor for Owner {
                 cx.count("sim_take_overs_refused");
                 self.current = None;
             }
+            // The birth host that it has named was removed.
+            Notice::Refused(it) if it.why.starts_with("there is no host") => self.rest(cx),
             other => require!(cx.truth, false, Conduct, "an owner was told {other:?}"),
         }
     }
@@ -431,15 +455,11 @@ impl Actor for Owner {
     fn disconnected(&mut self, cx: &mut Context) {
         // One that has been handed over to nobody lives until its deadline.
         let current = self.current.take().filter(|current| !current.is_handing_over);
-        if let Some(begun) = current.and_then(|current| current.begun) {
-            cx.truth.abandon(begun.txn);
+        if let Some(Current { begun: Some(begun), tag, .. }) = current {
+            cx.truth.abandon(cx.life(begun.txn, tag));
             cx.truth.disown_heir(begun.txn);
         }
-        self.plan
-            .take()
-            .and_then(|it| it.begun)
-            .into_iter()
-            .for_each(|it| cx.truth.abandon(it.txn));
+        self.plan.take().into_iter().for_each(|it| it.abandon(cx));
         self.questions.clear();
     }
 

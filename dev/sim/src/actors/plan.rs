@@ -8,7 +8,7 @@ use amalgam_wire::{
 
 use super::{
     Context, Job, JobId, Jobs, ROAMING, Service,
-    script::{Quirk, Script},
+    script::{Quirk, Script, decode},
 };
 use crate::truth::require;
 
@@ -20,6 +20,8 @@ pub struct PlanTry {
     has_committed: bool,
     /// When its replies came. From then on it is owed the outcome.
     reported_at: Option<Time>,
+    /// The life of its id that has sent them.
+    reporter: Option<TxnId>,
 }
 
 impl PlanTry {
@@ -41,13 +43,24 @@ impl PlanTry {
         let (tag, has_raced) = (begin.tag, cx.dice.chance(100).then_some(true));
         cx.count("sim_plans");
         cx.send(Begin { plan, has_raced, ..begin });
-        Self { script, tag, jobs, begun: None, has_committed: false, reported_at: None }
+        Self {
+            script,
+            tag,
+            jobs,
+            begun: None,
+            has_committed: false,
+            reported_at: None,
+            reporter: None,
+        }
     }
 
     pub fn handle_begun(&mut self, begun: Begun, cx: &mut Context) {
         self.begun = Some(begun);
         if begun.is_plan_proved() {
-            cx.truth.disclose(begun.txn);
+            cx.truth.disclose(cx.life(begun.txn, self.tag));
+        }
+        if begun.txn.birth != cx.host {
+            cx.count("sim_remote_plans");
         }
     }
 
@@ -57,7 +70,9 @@ impl PlanTry {
         self.has_committed = true;
         // One without a proved id would not ask for the outcome, so nothing of it may commit.
         if begun.is_plan_proved() {
-            cx.truth.allow_commit(begun.txn);
+            for life in cx.truth.lives_for(begun.txn, (cx.host, self.tag)) {
+                cx.truth.allow_commit(life);
+            }
         }
         cx.send(Commit { tag, txn: begun.txn });
     }
@@ -67,32 +82,43 @@ impl PlanTry {
         let Some(Begun { txn, .. }) = self.begun.filter(|_| !self.has_committed) else {
             return false;
         };
-        cx.truth.abandon(txn);
+        self.abandon(cx);
         cx.send(Cancel { txn });
         true
+    }
+
+    pub fn abandon(&self, cx: &mut Context) {
+        self.begun.into_iter().for_each(|it| cx.truth.abandon(cx.life(it.txn, self.tag)));
     }
 
     pub fn handle_report(&mut self, report: &PlanReport, cx: &mut Context) {
         let is_whole = self.has_committed && report.replies.len() == self.jobs.len();
         require!(cx.truth, is_whole, Conduct, "a plan of {:?} was told {report:?}", self.jobs);
         self.reported_at = Some(cx.now);
+        if report.txn.birth != cx.host {
+            let replies = Vec::from_iter(report.replies.iter().flat_map(|reply| decode(reply)));
+            self.reporter = Some(cx.truth.life_with(report.txn, (cx.host, self.tag), &replies));
+        }
     }
 
     /// Gives the transaction, unless it never began.
     pub fn handle_finished(&self, finished: &Finished, cx: &mut Context) -> Option<TxnId> {
         let txn = self.begun?.txn;
+        let life = self.reporter.unwrap_or_else(|| cx.life(txn, self.tag));
         match finished.outcome() {
             Outcome::Committed => {
                 require!(cx.truth, self.reported_at.is_some(), Conduct, "{txn} gave no replies");
-                cx.truth.acknowledge(txn);
+                cx.truth.acknowledge(life);
                 cx.count("sim_plans_committed");
             }
             Outcome::Aborted => {
-                self.hear_abort(txn, &finished.abort.clone().unwrap_or_default(), cx)
+                self.hear_abort(life, &finished.abort.clone().unwrap_or_default(), cx)
             }
             Outcome::Undecided | Outcome::Forgotten => cx.count("sim_plans_unknown"),
         }
+        // No SDK asks about an id that is not proved.
         Some(txn)
+            .filter(|_| txn.birth == cx.host || self.begun.is_some_and(|it| it.is_plan_proved()))
     }
 
     fn hear_abort(&self, txn: TxnId, abort: &Abort, cx: &mut Context) {

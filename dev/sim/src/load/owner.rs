@@ -39,6 +39,7 @@ struct Entry {
     steps: StepId,
     commits: bool,
     is_plan: bool,
+    birth_host: Option<u32>,
     retries: u32,
     timeout_ms: u32,
     age: Option<u64>,
@@ -55,7 +56,17 @@ impl Birthplace {
         let (steps, commits, story) = (index as StepId, end == End::Commit, Story::default());
         self.due.push(Reverse((Time(START.0 + at_us), self.entries.len())));
         let is_plan = transaction.planned_ops().is_some();
-        self.entries.push(Entry { steps, commits, is_plan, retries, timeout_ms, age: None, story });
+        let (birth_host, age) = (transaction.birth.map(Into::into), None);
+        self.entries.push(Entry {
+            steps,
+            commits,
+            is_plan,
+            birth_host,
+            retries,
+            timeout_ms,
+            age,
+            story,
+        });
     }
 
     pub fn is_done(&self) -> bool {
@@ -131,7 +142,7 @@ impl Owner {
             };
             let Entry { retries, timeout_ms, age, ref story, .. } = place.entries[index];
             let can_yield = Some(Transaction::can_yield(retries, story.aborts.len() as u32));
-            let Entry { steps, is_plan, .. } = place.entries[index];
+            let Entry { steps, is_plan, birth_host, .. } = place.entries[index];
             let plan = is_plan.then(|| local::Plan { calls: self.plan.calls(steps), key: None });
             self.retries_asking += usize::from(age.is_some());
             self.last_try += 1;
@@ -149,6 +160,7 @@ impl Owner {
                 age,
                 can_yield,
                 plan: plan.map(Box::new),
+                birth_host,
                 ..Default::default()
             });
         }

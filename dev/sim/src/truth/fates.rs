@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use amalgam_core::Time;
 use amalgam_wire::{Abort, HostId, Outcome, Reason, TxnId};
 
-use super::{AccessId, Instant, Truth};
+use super::{AccessId, Instant, RemoteOwner, Truth, reverts::id_of};
 use crate::{actors::Service, dice::ms};
 
 /// No root gives up on votes sooner.
@@ -54,6 +54,11 @@ pub struct Attempt {
     pub(super) is_owned: bool,
     /// Its owner's SDK would show the id by now.
     pub(super) is_disclosed: bool,
+    pub(super) remote_owner: Option<RemoteOwner>,
+    /// Known only with a remote owner.
+    pub(super) is_plan: bool,
+    /// A remote owner that has only one history takes it for aborted, so it must commit in none of its lives.
+    pub(super) is_written_off: bool,
     begun_at: Time,
     pub(super) timeout: Duration,
     /// It was born on an old copy of a host, in a term that may have closed long before.
@@ -62,7 +67,7 @@ pub struct Attempt {
     pub(super) released_at: Option<Time>,
     pub(super) commit_asked: Option<Instant>,
     /// It is a plan, whose owner has let its planner ask to commit.
-    may_commit: bool,
+    pub(super) may_commit: bool,
     /// The reasons that servers have given for aborting it.
     objections: Vec<Reason>,
     /// A server voted volatile or recoverable.
@@ -145,6 +150,9 @@ impl Truth {
     pub fn ask_commit(&mut self, txn: TxnId) {
         self.judge_own_writes(txn);
         let (now, instant) = (self.now, self.tick());
+        if self.has_forked_owner(txn) && self.attempts[&txn].commit_asked.is_some() {
+            return;
+        }
         let attempt = self.attempt(txn);
         (attempt.commit_asked, attempt.released_at) = (Some(instant), Some(now));
     }
@@ -163,10 +171,10 @@ impl Truth {
 
     /// The owner has cancelled, died or lost its daemon.
     pub fn abandon(&mut self, txn: TxnId) {
-        let now = self.now;
+        let (now, is_forked) = (self.now, self.has_forked_owner(txn));
         let attempt = self.attempt(txn);
         attempt.released_at.get_or_insert(now);
-        if attempt.commit_asked.is_none() && !attempt.may_commit {
+        if attempt.commit_asked.is_none() && !attempt.may_commit && !is_forked {
             self.note_fate(txn, false, Hearer::Owner);
         }
     }
@@ -222,22 +230,39 @@ impl Truth {
 
     pub fn acknowledge(&mut self, txn: TxnId) {
         self.note_fate(txn, true, Hearer::Owner);
+        if self.has_forked_owner(txn) && self.attempts[&txn].acknowledged.is_some() {
+            return;
+        }
         self.attempt(txn).acknowledged = Some(self.tick());
         self.publish(txn);
+    }
+
+    /// A call has aborted. An owner that is reverted may hear so although its other history goes on to commit.
+    pub fn report_aborted_call(
+        &mut self,
+        txn: TxnId,
+        abort: &Abort,
+        needs: impl Fn(HostId) -> bool,
+    ) {
+        if !self.has_forked_owner(txn) {
+            self.report_abort(txn, abort, needs);
+        }
     }
 
     /// The owner hears of an abort. `needs` says whether its script calls a host.
     pub fn report_abort(&mut self, txn: TxnId, abort: &Abort, needs: impl Fn(HostId) -> bool) {
         self.note_fate(txn, false, Hearer::Owner);
         self.judge_victim(&abort.cycle);
-        if self.has_two_lives(txn) {
+        if self.has_two_lives(id_of(txn)) || self.has_forked_owner(txn) {
             // Its cause may lie in the other life.
             return;
         }
         let attempt = &self.attempts[&txn];
-        let may_have_missed_a_host =
-            self.healthy_since.is_none_or(|since| attempt.begun_at < since)
-                || self.outcast.is_some_and(|host| host == txn.birth || needs(host));
+        let may_have_missed_a_host = self
+            .healthy_since
+            .is_none_or(|since| attempt.begun_at < since)
+            || self.outcast.is_some_and(|host| host == txn.birth || needs(host))
+            || self.outcast.is_some_and(|host| attempt.remote_owner.is_some_and(|it| it.0 == host));
         let honest = match abort.reason() {
             Reason::Deadlock => self.waits.is_victim(txn),
             Reason::Requested => attempt.released_at.is_some() && attempt.commit_asked.is_none(),
@@ -307,7 +332,10 @@ impl Truth {
     }
 
     pub fn note_fate(&mut self, txn: TxnId, committed: bool, hearer: Hearer) {
-        if self.has_two_lives(txn) {
+        if let Some(attempt) = self.attempts.get_mut(&txn).filter(|it| it.remote_owner.is_some()) {
+            attempt.is_written_off |= hearer == Hearer::Owner && !committed;
+        }
+        if self.has_two_lives(id_of(txn)) {
             return self.note_fate_of_either_life(txn, committed, hearer);
         }
         let attempt = self.attempt(txn);

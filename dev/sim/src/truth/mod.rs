@@ -20,6 +20,7 @@ mod fates;
 mod heirs;
 mod lineage;
 mod old_copies;
+mod remote_owners;
 mod reverts;
 mod views;
 mod waits;
@@ -39,6 +40,7 @@ pub use self::{
     fates::{Attempt, Complaint, Hearer},
     lineage::Entry,
     old_copies::HostCopy,
+    remote_owners::RemoteOwner,
     views::Knowledge,
 };
 

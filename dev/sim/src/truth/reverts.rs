@@ -54,7 +54,7 @@ fn first_life(txn: TxnId) -> TxnId {
     TxnId { term: txn.term + FIRST_LIFE, ..txn }
 }
 
-fn id_of(life: TxnId) -> TxnId {
+pub(super) fn id_of(life: TxnId) -> TxnId {
     TxnId { term: life.term % FIRST_LIFE, ..life }
 }
 
@@ -79,8 +79,11 @@ impl Truth {
 
     /// The first history ends, and the machine's owners are again where they were in `snapshot`.
     pub fn revert(&mut self, snapshot: &Self) {
-        let ids =
-            BTreeSet::from_iter(self.attempts.keys().copied().filter(|&it| self.has_two_lives(it)));
+        // Its id cannot be issued again, and its owner knows all that it has done.
+        let goes_on = |txn| snapshot.attempts.get(txn).is_some_and(Attempt::is_driven_from_afar);
+        let forked = Vec::from_iter(self.attempts.keys().filter(|&&it| self.has_two_lives(it)));
+        let last_term = forked.iter().map(|txn| txn.term).max().unwrap_or(0);
+        let ids = BTreeSet::from_iter(forked.into_iter().filter(|it| !goes_on(*it)).copied());
         let rename = |txn| if ids.contains(&txn) { first_life(txn) } else { txn };
         let mut disclosed = BTreeSet::new();
         for &txn in &ids {
@@ -94,13 +97,14 @@ impl Truth {
                 vacant
             });
             (second.hosts, second.fate) = (first.hosts.clone(), None);
+            second.may_commit |= second.remote_owner.is_some() && first.may_commit;
             (first.forebear, first.heir) = (first.forebear.map(rename), first.heir.map(rename));
             self.attempts.extend([(first_life(txn), first), (txn, second)]);
         }
         self.handlers.rename(rename);
         let fork = self.fork.as_mut().expect("a snapshot was taken");
         (fork.reverted_at, fork.disclosed) = (Some(self.instant), disclosed);
-        fork.last_term = Some(ids.iter().map(|txn| txn.term).max().unwrap_or(0));
+        fork.last_term = Some(last_term);
         self.redeemed
             .retain(|token, host| *host != fork.host || snapshot.redeemed.contains_key(token));
     }
@@ -108,7 +112,8 @@ impl Truth {
     /// An owner has had an answer that lets it know its id. No two owners ever know the same one.
     pub fn disclose(&mut self, txn: TxnId) {
         self.attempt(txn).is_disclosed = true;
-        let is_known = self.fork.as_ref().is_some_and(|fork| fork.disclosed.contains(&txn));
+        let is_known = self.fork.as_ref().is_some_and(|fork| fork.disclosed.contains(&txn))
+            && self.attempts[&txn].remote_owner.is_none_or(|it| self.lives_for(txn, it) == [txn]);
         require!(self, !is_known, Answers, "two owners have been shown the id {txn}");
     }
 
@@ -137,7 +142,7 @@ impl Truth {
         })
     }
 
-    fn began_before_close(&self, txn: TxnId) -> bool {
+    pub(super) fn began_before_close(&self, txn: TxnId) -> bool {
         let begun = self.attempts.get(&txn).map_or(self.instant, |attempt| attempt.begun);
         self.fork.as_ref().is_some_and(|fork| fork.closed_at.is_none_or(|at| begun < at))
     }
@@ -163,6 +168,10 @@ impl Truth {
         self.fork.as_ref().is_some_and(is_passed) && self.began_before_close(txn)
     }
 
+    pub(super) fn is_forked(&self, host: HostId) -> bool {
+        self.fork.as_ref().is_some_and(|fork| fork.host == host)
+    }
+
     pub(super) fn was_reverted(&self, host: HostId) -> bool {
         self.fork.as_ref().is_some_and(|fork| fork.host == host && fork.reverted_at.is_some())
     }
@@ -176,7 +185,7 @@ impl Truth {
     pub(super) fn note_fate_of_either_life(&mut self, txn: TxnId, committed: bool, hearer: Hearer) {
         if hearer != Hearer::Owner || !committed && self.attempts[&txn].commit_asked.is_some() {
             let fork = self.fork.as_mut().expect("the id has two lives");
-            fork.hearers.entry((txn, committed)).or_insert(hearer);
+            fork.hearers.entry((id_of(txn), committed)).or_insert(hearer);
         }
     }
 
@@ -242,7 +251,7 @@ impl Truth {
         self.judge_undone();
     }
 
-    fn lives_of(&self, txn: TxnId) -> Vec<TxnId> {
+    pub(super) fn lives_of(&self, txn: TxnId) -> Vec<TxnId> {
         [first_life(txn), txn].into_iter().filter(|life| self.attempts.contains_key(life)).collect()
     }
 
@@ -306,6 +315,15 @@ impl Truth {
             );
         }
         for &life in &committed {
+            let owner = self.attempts[&life].remote_owner;
+            let mut own = owner.into_iter().flat_map(|owner| self.lives_for(txn, owner));
+            let is_lost = own.any(|it| self.attempts[&it].is_written_off) && !writes.is_empty();
+            require!(
+                self,
+                !is_lost,
+                Atomicity,
+                "{txn} committed, but aborted for its remote owner"
+            );
             self.attempt(life).fate = Some((true, Hearer::Owner));
         }
         if let [first, second] = asked[..]

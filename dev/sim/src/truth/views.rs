@@ -73,6 +73,13 @@ impl Handlers {
 impl Truth {
     /// The owner is handed a reply with these accesses.
     pub fn show(&mut self, txn: TxnId, accesses: impl Iterator<Item = AccessId> + Clone) {
+        if self.has_forked_owner(txn) {
+            // Its other history may have asked for these, and been shown them.
+            let attempt = self.attempt(txn);
+            let new = Vec::from_iter(accesses.filter(|id| !attempt.shown.contains(id)));
+            attempt.shown.extend(&new);
+            return attempt.accesses.extend(new);
+        }
         self.judge_freshness(txn, accesses.clone().filter(|&id| !self.rests_on_false_word(id)));
         let attempt = self.attempt(txn);
         attempt.shown.extend(accesses.clone());
@@ -127,7 +134,9 @@ impl Truth {
         let shown = &self.attempts[&txn].shown;
         let is_stale = self.has_read_old_copy(shown);
         require!(self, !is_stale, Views, "{txn} had confirmed what a replaced copy showed it");
-        self.judge_freshness(txn, shown.iter().copied());
+        if !self.has_forked_owner(txn) {
+            self.judge_freshness(txn, shown.iter().copied());
+        }
     }
 
     pub(super) fn judge_views(&self, order: &Order, overwriters: &Overwriters) {

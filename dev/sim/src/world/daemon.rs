@@ -162,7 +162,7 @@ impl World {
         let (has_plans, is_displaced) = (self.mix.workload.has_plans, !self.current.contains(&id));
         let work = (&self.jobs, &self.mix.workload);
         for input in daemon.inbox.drain(..) {
-            if has_plans {
+            if has_plans || self.mix.workload.birth_hosts > 0 {
                 daemon.plans.note_input(&input, &daemon.host, &mut self.truth);
             }
             daemon.host.handle(reading, input);
@@ -301,7 +301,14 @@ impl World {
             Output::Notice(_, Notice::End(end)) if end.txn.birth == host && !end.committed => {
                 self.truth.doom(end.txn);
             }
-            Output::Notice(_, Notice::PlanReport(it)) => plans::note_report(it, &mut self.truth),
+            Output::Notice(_, Notice::PlanReport(it)) if it.txn.birth == host => {
+                plans::note_report(it, &mut self.truth);
+            }
+            Output::Message(to, Message::Forwarded(it)) if !it.is_for_root => {
+                let is_displaced = !self.current.contains(&id);
+                let daemon = self.machines[id].daemon.as_mut().expect("it has an output");
+                daemon.plans.note_forwarded(*to, it, is_displaced, &mut self.truth);
+            }
             Output::Notice(_, Notice::Finished(Finished { abort: Some(abort), .. }))
                 if self.mix.workload.has_plans =>
             {

@@ -1,10 +1,16 @@
 //! A plan's calls run before its owner hears of it, and it may commit although the replies never arrive. So what an
 //! owner would tell the truth of its calls is taken from what goes into its daemon and comes out.
+//! The same goes for the begin of any transaction whose owner is on another host.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_core::{Host, Input, SessionId, Time};
-use amalgam_wire::local::{Begin, PlanReport, Request};
+use amalgam_wire::{
+    HostId, TxnId,
+    local::{Begin, Notice, PlanReport, Request},
+    peer::{Forwarded, Message, OwnerNotice, OwnerRequest},
+};
+use prost::Message as _;
 
 use crate::{
     actors::{JobId, Jobs, Service, decode},
@@ -12,7 +18,7 @@ use crate::{
     truth::Truth,
 };
 
-/// The plans that one daemon has been sent, and has not begun, by session and tag.
+/// The plans and remote owners' transactions that one daemon has been sent, and has not begun, by session and tag.
 #[derive(Default)]
 pub struct SentPlans(BTreeMap<(SessionId, u64), Sent>);
 
@@ -20,20 +26,22 @@ struct Sent {
     at: Time,
     timeout: Duration,
     can_yield: bool,
-    jobs: Vec<JobId>,
+    /// None unless it is a plan.
+    jobs: Option<Vec<JobId>>,
 }
 
 impl SentPlans {
     pub fn note_input(&mut self, input: &Input, host: &Host, truth: &mut Truth) {
         match input {
-            Input::Request(session, Request::Begin(begin @ Begin { plan: Some(plan), .. })) => {
-                let sent = Sent {
-                    at: truth.now,
-                    timeout: Duration::from_millis(begin.timeout_ms.into()),
-                    can_yield: begin.can_yield(),
-                    jobs: plan.calls.iter().flat_map(|call| decode(&call.payload)).collect(),
-                };
-                self.0.insert((*session, begin.tag), sent);
+            Input::Request(session, Request::Begin(begin)) if begin.plan.is_some() => {
+                self.note_sent(*session, begin, truth.now);
+            }
+            Input::Message(from, Message::Forwarded(it)) if it.is_for_root => {
+                let OwnerRequest { connection, request, .. } =
+                    OwnerRequest::decode(&*it.content).expect("a daemon has made it");
+                if let Some(Request::Begin(begin)) = request.and_then(|it| it.request) {
+                    self.note_sent(SessionId::remote(*from, connection), &begin, truth.now);
+                }
             }
             Input::Disconnected(session) => {
                 let left = host.running_plans().filter(|(owner, ..)| owner == session);
@@ -44,7 +52,18 @@ impl SentPlans {
         }
     }
 
-    /// Tells the truth of those that the host has just begun.
+    fn note_sent(&mut self, session: SessionId, begin: &Begin, at: Time) {
+        let calls = begin.plan.as_ref().map(|plan| plan.calls.iter());
+        let sent = Sent {
+            at,
+            timeout: Duration::from_millis(begin.timeout_ms.into()),
+            can_yield: begin.can_yield(),
+            jobs: calls.map(|calls| calls.flat_map(|call| decode(&call.payload)).collect()),
+        };
+        self.0.entry((session, begin.tag)).or_insert(sent);
+    }
+
+    /// Tells the truth of the plans that the host has just begun.
     pub fn note_begun(
         &mut self,
         (host, is_displaced): (&Host, bool),
@@ -55,13 +74,9 @@ impl SentPlans {
             return;
         }
         for (session, tag, txn) in host.running_plans() {
-            let Some(sent) = self.0.remove(&(session, tag)) else { continue };
-            truth.begin(txn, sent.at, sent.timeout, is_displaced);
-            if sent.can_yield {
-                truth.allow_to_yield(txn);
-            }
+            let Some(sent) = self.begin((session, tag), txn, is_displaced, truth) else { continue };
             truth.ask(txn);
-            for job in sent.jobs {
+            for job in sent.jobs.into_iter().flatten() {
                 truth.tell(txn, None, job);
                 match jobs[job].service {
                     Service::Roaming => truth.call_roaming(txn, workload.roaming_hosts),
@@ -69,6 +84,47 @@ impl SentPlans {
                 }
             }
         }
+    }
+
+    /// Sees what the host tells the owners of another.
+    pub fn note_forwarded(
+        &mut self,
+        to: HostId,
+        it: &Forwarded,
+        is_displaced: bool,
+        truth: &mut Truth,
+    ) {
+        let told = OwnerNotice::decode(&*it.content).expect("a daemon has made it");
+        match told.notice.notice {
+            Some(Notice::Begun(begun)) if begun.is_plan_proved.is_none() => {
+                let owner = (SessionId::remote(to, told.connection), begun.tag);
+                self.begin(owner, begun.txn, is_displaced, truth);
+            }
+            Some(Notice::PlanReport(report)) => note_report(&report, truth),
+            _ => {}
+        }
+    }
+
+    fn begin(
+        &mut self,
+        (session, tag): (SessionId, u64),
+        txn: TxnId,
+        is_displaced: bool,
+        truth: &mut Truth,
+    ) -> Option<Sent> {
+        let sent = self.0.remove(&(session, tag))?;
+        // Its request may have come twice.
+        if session.remote_host().is_some_and(|host| truth.has_begun_for(txn, (host, tag))) {
+            return None;
+        }
+        truth.begin(txn, sent.at, sent.timeout, is_displaced);
+        if sent.can_yield {
+            truth.allow_to_yield(txn);
+        }
+        if let Some(host) = session.remote_host() {
+            truth.begin_remotely(txn, (host, tag), sent.jobs.is_some());
+        }
+        Some(sent)
     }
 }
 

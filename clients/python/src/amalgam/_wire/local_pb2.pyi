@@ -185,7 +185,7 @@ class Refused(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...
 
 class Begin(_message.Message):
-    __slots__ = ("tag", "timeout_ms", "age", "can_yield", "has_raced", "is_snapshot", "label", "traceparent", "plan")
+    __slots__ = ("tag", "timeout_ms", "age", "can_yield", "has_raced", "is_snapshot", "label", "traceparent", "plan", "birth_host")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -195,6 +195,7 @@ class Begin(_message.Message):
     LABEL_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     PLAN_FIELD_NUMBER: _ClassVar[int]
+    BIRTH_HOST_FIELD_NUMBER: _ClassVar[int]
     tag: int
     timeout_ms: int
     age: int
@@ -204,7 +205,8 @@ class Begin(_message.Message):
     label: str
     traceparent: str
     plan: Plan
-    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ..., has_raced: _Optional[bool] = ..., is_snapshot: _Optional[bool] = ..., label: _Optional[str] = ..., traceparent: _Optional[str] = ..., plan: _Optional[_Union[Plan, _Mapping]] = ...) -> None: ...
+    birth_host: int
+    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ..., has_raced: _Optional[bool] = ..., is_snapshot: _Optional[bool] = ..., label: _Optional[str] = ..., traceparent: _Optional[str] = ..., plan: _Optional[_Union[Plan, _Mapping]] = ..., birth_host: _Optional[int] = ...) -> None: ...
 
 class Begun(_message.Message):
     __slots__ = ("tag", "txn", "age", "timeout_ms", "receipt", "is_plan_proved")
