@@ -1,5 +1,7 @@
 # What a packet costs between machines, and links made ahead
 
+> Links now do [leave bytes unread](fewer-segments.md), which this entry rejects. The rest stands.
+
 ## The problem
 On 100 VMs of 8 cores the round trip grew from 1.8 to 5 ms near 600 transactions a second on each, and a start at full
 rate collapsed. We counted socket writes, 30 a transaction, but not what the kernel really sends. Runs here are **single

@@ -1,6 +1,13 @@
 //! What the common transactions cost with the default settings. Lower a limit whenever a change allows it.
 
-use amalgam_sim::{Shape, TotalCost, total_cost};
+use std::time::Duration;
+
+use amalgam_lab::workload::Workload;
+use amalgam_sim::{
+    Shape, TotalCost,
+    load::{Conditions, play},
+    total_cost,
+};
 
 /// Round trips in a row, forces in a row, fsyncs in all, and packets.
 type Limits = [(Shape, f64, u64, u64, u64); 6];
@@ -58,6 +65,32 @@ fn the_first_transaction_after_a_pause_costs_no_more_than_it_did() {
 fn no_transaction_waits_for_a_proof_of_a_return_if_machines_are_never_rolled_back() {
     assert_within(WITHOUT_PROOFS, false, true);
     assert_within(WITHOUT_PROOFS_AFTER_A_PAUSE, true, true);
+}
+
+/// With an entry of their own for the root's records, it takes 45 packets and the same time.
+#[test]
+fn the_standard_mix_shares_entries_on_busy_hosts_and_is_no_slower_for_it() {
+    let workload = Workload { hottest_rate: 5.0, ..Workload::new(12, 3, 1800.0, 1.0, 1) };
+    let (trace, ms) = (workload.trace().collect(), Duration::from_millis);
+    let conditions = Conditions {
+        replicas: 6,
+        never_rolled_back: false,
+        round_trip: ms(2),
+        tail: ms(0),
+        packets_per_second: None,
+        fsync: ms(1),
+        cpu: ms(0),
+        slow_cpu: ms(0),
+        overheads: None,
+        drain: ms(1000),
+    };
+    let (stories, counters) = play(&trace, conditions, 1);
+    let stories = trace.transactions.iter().zip(stories);
+    let mut times_us = Vec::from_iter(stories.map(|(it, story)| story.end.unwrap().0 - it.at_us));
+    times_us.sort_unstable();
+    let (packets, median_us) =
+        (counters["sim_packets"] as f64 / times_us.len() as f64, times_us[times_us.len() / 2]);
+    assert!(packets < 42.0 && median_us < 11_500, "{packets:.1} packets, {median_us} us");
 }
 
 fn assert_within(limits: Limits, is_idle: bool, has_word: bool) {
