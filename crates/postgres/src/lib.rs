@@ -255,11 +255,19 @@ where
 /// [`serve`], once that has stopped with nothing prepared. It checks that the database has all the service's
 /// commits. The service never starts again, whatever becomes of the database.
 pub async fn release(socket: impl AsRef<Path>, name: &str, database: Database) -> Result<()> {
+    enum Releaser {}
+    impl server::Server for Releaser {
+        const WAITS_FOR_NAME: bool = false;
+
+        async fn handle(&self, _: amalgam::Caller, _: Bytes) -> Result<Bytes> {
+            match *self {}
+        }
+    }
     let (database, done) = (&database, &tokio::sync::Notify::new());
     let release = |start: server::Start| async move {
         recovery::release(start, name, database).await?;
         done.notify_one();
-        std::future::pending::<Result<Postgres>>().await
+        std::future::pending::<Result<Releaser>>().await
     };
     tokio::select! {
         Err(error) = server::serve(socket, name, Style::TwoPhase, release) => Err(error),

@@ -215,7 +215,7 @@ impl Door<Caller> {
             });
             Err(turns.await?)
         };
-        keep_connected(socket.as_ref(), "", session).await
+        keep_connected(socket.as_ref(), ("", false), session).await
     }
 }
 

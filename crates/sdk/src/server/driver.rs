@@ -62,7 +62,7 @@ impl<S: Server> Door<Visit<S>> {
             link.send(Ready {});
             run(&server, is_stateless, self.open(&link), log, socket, waits, timer).await
         };
-        keep_connected(socket.as_ref(), name, session).await
+        keep_connected(socket.as_ref(), (name, S::WAITS_FOR_NAME), session).await
     }
 
     /// Serves as a stateless server that has no name, and so needs no right but a client's.
@@ -79,7 +79,7 @@ impl<S: Server> Door<Visit<S>> {
             let server = Arc::new(start(waits.clone()));
             run(&server, true, self.open(&link), log, socket, waits, timer).await
         };
-        keep_connected(socket.as_ref(), "", session).await
+        keep_connected(socket.as_ref(), ("", false), session).await
     }
 }
 

@@ -81,6 +81,10 @@ pub trait Server: Send + Sync {
     /// handler changes. Turn it on once each of them checks. See `journal/who-may-call.md`.
     const HEEDS_READ_ONLY: bool = false;
 
+    /// Whether it waits while another process has its name, and then takes over. Say no for a one-off job, which must
+    /// fail rather than run whenever the service next stops.
+    const WAITS_FOR_NAME: bool = true;
+
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step. With
     /// the coordinator log it may be stopped some time before `end`, and the locks must stay until then.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;

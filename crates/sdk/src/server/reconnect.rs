@@ -21,10 +21,11 @@ const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
 /// A daemon that restarts is back sooner. After so long, the path is more likely wrong.
 const SILENT_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Runs `session` on a new connection whenever the daemon can be reached, until it fails for good.
+/// Runs `session` on a new connection whenever the daemon can be reached, until it fails for good. Unless it
+/// `may_wait`, it does so if another process keeps the name.
 pub(crate) async fn keep_connected<F>(
     path: &Path,
-    name: &str,
+    (name, may_wait): (&str, bool),
     mut session: impl FnMut(Link, Socket, Welcome) -> F,
 ) -> Result<Infallible>
 where
@@ -47,7 +48,7 @@ where
             Error::Disconnected(_) => {
                 (backoff, first_refusal, waits) = (Backoff::new(), None, false)
             }
-            Error::Refused(why) if why.starts_with(NAME_IS_HELD) => {
+            Error::Refused(why) if may_wait && why.starts_with(NAME_IS_HELD) => {
                 if !std::mem::replace(&mut waits, true) {
                     announce("this process waits, and takes over when the other stops", &error);
                 }

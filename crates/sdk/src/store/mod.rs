@@ -148,7 +148,7 @@ impl Door<Access> {
             let shared = earlier.insert(Arc::new(Mutex::new(Shared::new(machine, timer.clock()))));
             run(self, link, socket, shared.clone(), timer, &handler)
         };
-        keep_connected(socket.as_ref(), name, session).await
+        keep_connected(socket.as_ref(), (name, true), session).await
     }
 }
 

@@ -70,3 +70,11 @@ async fn a_second_proxy_waits_for_the_address_and_takes_over() {
     eventually(async || second.connect_with("").await.is_ok()).await;
     assert_eq!(ask(&second.connect().await, &get(0)).await, "1");
 }
+
+#[tokio::test]
+async fn a_release_does_not_wait_for_the_service_to_stop() {
+    let fleet = crate::fleet::Fleet::start(2).await;
+    let released =
+        amalgam_postgres::release(fleet.cluster.socket(1), "db", fleet.database(1)).await;
+    assert!(released.unwrap_err().to_string().contains("already the server"));
+}
