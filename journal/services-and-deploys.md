@@ -24,8 +24,22 @@ Making every `Attach` wait would have removed a rule. But a process that took an
 and programs on the raw protocol rely on the refusal. So an SDK asks once without waiting, prints the refusal, and asks again with `waits_for_name`.
 Calls that come during the change are held, as they are for a named service.
 
+The first version let `amalgam postgres --release` wait too, and it would have given the database up at the service's next crash.
+So a one-off job says `WAITS_FOR_NAME = false`.
+
 The gateway and the proxy wait for their address first. With `SO_REUSEPORT`, the kernel would give clients to the process that does not serve yet.
 
 ## Forcing a retry
 A wrapper around `transact` would reach only owners that the test itself makes. So the daemon aborts the next commit, which works for
 any language, for plans, and for an application that connects by itself.
+
+## Batches in the gateway
+One call with 10,000 puts, from its owner's begin to the commit, in eight alternating runs of a test build on an overloaded machine:
+
+| handler | median, ms | range |
+| --- | --- | --- |
+| Rust | 386 | 240 to 629 |
+| Node, one `batch` | 547 | 357 to 957 |
+| Node, a request for each put (one run) | 19,590 | |
+
+With one put the three were within each other's noise, at 10 to 90 ms, apart from a first call of 470.

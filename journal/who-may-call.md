@@ -40,4 +40,15 @@ covers services that have no list.
 - **`callers = ["*"]` beside a named reader.** A reader whose host knows it only by number would match `*`. So `*` is only for readers.
 - **`NOTIFY`** is allowed in PostgreSQL's read-only transactions, so the adapter vetoes it itself.
 
+## What it costs
+A call from an owner gains one identity: 9 bytes and the user's name, or a little more for large numbers. A nested call gains a second.
+`amalgam bench --hosts 8 --rate 3000 --seconds 6`, in four alternating runs of builds without link-time optimisation:
+
+| | before | after |
+| --- | --- | --- |
+| commits per core-second | 187, 197, 197, 310 | 190, 197, 197, 227 |
+| seconds of CPU that the hypervisor withheld | 154, 125, 108, 28 | 140, 106, 116, 79 |
+
+The machine was so starved that both builds jammed. At equal theft they are equal, which rules out only a large cost.
+
 All options were chosen by argument, and no other was built.
