@@ -99,6 +99,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [The store](store.md) | How does a service do without recovery code? | Redo only, with checkpoints that stop nothing |
 | [Python's store](python-store.md) | How does Python get the Rust store? | By bindings to its state machine, which were three times as fast as a store server |
 | [Scans](store-scans.md) | How does a scan keep phantoms out, and how are values kept in order? | Ranges whose waits are put in terms of keys, over a B-tree with packed leaves |
+| [**Snapshots**](snapshots.md) | How does a report see one state of many stores without locks? | New writers pause for a few round trips, while birth hosts say who has asked to commit |
 | [Idempotent requests and events](store-requests.md) | Where do they live, and how does a caller reach them? | Under reserved keys, by calls that the store answers itself |
 | [Counters](counters.md) | How can many transactions update one key at once, within a bound? | By escrow: adds share a lock, and wait only when the bound makes their answer depend on others |
 | [Reserving space](reserving-space.md) | How does a full disk clear by itself? | **Taken back.** Files made before each promise ended four bugs, and left other disks full for good |

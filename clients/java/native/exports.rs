@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam::{Abort, Error, Host, Once, TxnId};
+use amalgam::{Abort, Error, Host, Once, TxnId, snapshot::StoreName};
 use futures::FutureExt;
 use jni::{
     JNIEnv,
@@ -193,6 +193,26 @@ export! {
         let host = host.with_yielding(can_yield != 0);
         let txn = wait(host.begin_aged(age.try_into().ok()))?;
         Ok(OWNERS.add(Owner::new(host, txn)))
+    }
+
+    fn beginSnapshot(
+        env, host: jlong, timeout_ms: jlong, age: jlong, label: JString, traceparent: JString,
+        hosts: JIntArray, names: JObjectArray
+    ) -> jlong {
+        let host = host_with(env, host, timeout_ms, &label, &traceparent)?;
+        let host = host.with_snapshot(plans::read_callees(env, &hosts, &names)?);
+        let txn = wait(host.begin_aged(age.try_into().ok()))?;
+        Ok(OWNERS.add(Owner::new(host, txn)))
+    }
+
+    fn lacking(env, message: JString) -> jstring {
+        let message = text(env, &message)?;
+        match message.split_once(": ").and_then(|(_, detail)| StoreName::lacking_in(detail)) {
+            Some(StoreName { host: Some(host), name }) => {
+                Ok(env.new_string(format!("{host} {name}"))?.into_raw())
+            }
+            _ => Ok(JString::default().into_raw()),
+        }
     }
 
     fn runPlan(

@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc};
 
-use amalgam::{Abort, Caller, Error, Host, Result, Transaction, TxnId};
+use amalgam::{Abort, Caller, Error, Host, Reason, Result, Transaction, TxnId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
@@ -48,6 +48,17 @@ impl Owner {
     /// Returns the global part of the Xid for its branches there. The resource joins in the background,
     /// while the owner's first statements run.
     pub fn enlist(&self, resource: Arc<Resource>) -> Result<String> {
+        // The daemon would veto it too, but only after the first statements had run.
+        if self.host.makes_snapshots() {
+            let why = format!(
+                "{:?} cannot join a snapshot, since it keeps no earlier values for one. Use it in \
+                 an ordinary transaction",
+                resource.name
+            );
+            let abort = Abort::new(Reason::Vetoed, why);
+            self.caller.doom(abort.clone());
+            return Err(abort.into());
+        }
         let (mut active, mut resources) = (self.active.lock(), self.resources.lock());
         let (active, mut txn) = (active.as_mut().ok_or_else(has_ended)?, self.caller.for_chores());
         let global_id = resource.add_part(Part {

@@ -1,6 +1,6 @@
 //! A plan and its replies, between Java's arrays and the SDK's types.
 
-use amalgam::{Committed, Plan};
+use amalgam::{Committed, Plan, snapshot::StoreName};
 use jni::{
     JNIEnv,
     errors::Result,
@@ -14,22 +14,35 @@ pub fn read(
     services: &JObjectArray,
     requests: &JObjectArray,
 ) -> Result<Plan> {
-    let (mut plan, mut numbers) = (Plan::new(), vec![0; env.get_array_length(hosts)? as usize]);
-    env.get_int_array_region(hosts, 0, &mut numbers)?;
-    for (place, host) in (0..).zip(numbers) {
-        env.with_local_frame(8, |env| -> Result<()> {
-            let service = JString::from(env.get_object_array_element(services, place)?);
-            let service = String::from(env.get_string(&service)?);
-            let request = JByteArray::from(env.get_object_array_element(requests, place)?);
-            let request = env.convert_byte_array(request)?;
-            match host.try_into() {
-                Ok(host) => plan.call(host, &service, request),
-                Err(_) => plan.call_service(&service, request),
-            };
-            Ok(())
-        })?;
+    let mut plan = Plan::new();
+    for (place, StoreName { host, name }) in (0..).zip(read_callees(env, hosts, services)?) {
+        let element = JByteArray::from(env.get_object_array_element(requests, place)?);
+        let request = env.convert_byte_array(&element)?;
+        env.delete_local_ref(element)?;
+        match host {
+            Some(host) => plan.call(host, &name, request),
+            None => plan.call_service(&name, request),
+        };
     }
     Ok(plan)
+}
+
+/// The first two arrays of [`read`], which are also those of a snapshot's stores.
+pub fn read_callees(
+    env: &mut JNIEnv,
+    hosts: &JIntArray,
+    names: &JObjectArray,
+) -> Result<Vec<StoreName>> {
+    let mut numbers = vec![0; env.get_array_length(hosts)? as usize];
+    env.get_int_array_region(hosts, 0, &mut numbers)?;
+    let read = |(place, host): (i32, i32)| {
+        env.with_local_frame(8, |env| {
+            let name = JString::from(env.get_object_array_element(names, place)?);
+            let name = String::from(env.get_string(&name)?);
+            Ok(StoreName { host: host.try_into().ok(), name })
+        })
+    };
+    (0..).zip(numbers).map(read).collect()
 }
 
 /// The id, and then the replies unless they are lost.

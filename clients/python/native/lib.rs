@@ -5,6 +5,7 @@
 mod flows;
 mod locks;
 mod records;
+mod snapshot;
 mod store;
 
 use std::time::{Duration, Instant};
@@ -35,6 +36,7 @@ mod _native {
         Hurdle, Wait,
         flows::Sender,
         locks::LockTable,
+        snapshot::Opening,
         store::{Cursor, Store},
     };
 }

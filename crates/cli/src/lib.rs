@@ -14,6 +14,7 @@ mod operate;
 mod postgres;
 mod relay;
 mod shell;
+mod store;
 mod text;
 mod tls;
 
@@ -58,6 +59,9 @@ enum Command {
     Deadlocks(inspect::waits::DeadlocksArgs),
     /// Ask what became of a transaction
     Outcome(inspect::outcome::Args),
+    /// Read the keys of any store, from a snapshot that holds no lock
+    #[command(subcommand)]
+    Store(store::Command),
     /// Dump or verify a log, or show who pins the logs' tails
     #[command(subcommand)]
     Log(inspect::log::Command),
@@ -121,6 +125,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Waits(args) => inspect::exit_code(inspect::waits::waits(args)),
         Command::Deadlocks(args) => inspect::exit_code(inspect::waits::deadlocks(args)),
         Command::Outcome(args) => inspect::exit_code(inspect::outcome::run(args)),
+        Command::Store(args) => inspect::exit_code(store::run(args)),
         Command::Log(args) => inspect::exit_code(inspect::log::run(args)),
         Command::Completions(args) => help::completions(args, lab::list_in(Command::command())),
         Command::Init(args) => init::run(args),

@@ -71,6 +71,11 @@ struct HotKeys;
 #[doc = include_str!("../../../docs/testing.md")]
 struct Testing;
 
+/// Has the tests compile the code of the page on snapshots.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/snapshots.md")]
+struct Snapshots;
+
 /// Has the tests compile the tutorial's code.
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/tutorial.md")]

@@ -10,7 +10,7 @@ use std::{
 
 use amalgam_sim::{
     AMNESIA, Campaign, Case, Cost, DEFAULTS, EARLY_LOCKS, FAILOVER, MIGRATION, NEVER_ROLLED_BACK,
-    PLANS, REVERT, Tracer, UNTUNED, VETOES, cost,
+    PLANS, REVERT, SNAPSHOTS, Tracer, UNTUNED, VETOES, cost,
 };
 
 #[derive(clap::Args)]
@@ -51,6 +51,9 @@ pub struct Args {
     /// Owners often have their transactions born on other hosts. This adds 2^54 to the seed
     #[arg(long)]
     migration: bool,
+    /// Owners also read from snapshots. This adds 2^55 to the seed
+    #[arg(long)]
+    snapshots: bool,
     /// Draw no settings: give every host the default ones, and six replicas. This adds 2^47 to the seed
     #[arg(long, conflicts_with_all = ["revert", "vetoes"])]
     untuned: bool,
@@ -77,6 +80,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.seed |= if args.revert { REVERT } else { 0 };
     args.seed |= if args.amnesia { AMNESIA } else { 0 };
     args.seed |= if args.vetoes { VETOES } else { 0 };
+    args.seed |= if args.snapshots { SNAPSHOTS } else { 0 };
     args.seed |= if args.plans { PLANS } else { 0 };
     args.seed |= if args.early_locks { EARLY_LOCKS } else { 0 };
     args.seed |= if args.migration { MIGRATION } else { 0 };

@@ -26,7 +26,7 @@ pub use campaign::{Campaign, RARE_PATHS, SEEDS_FOR_RARE_PATHS};
 pub use cost::{Case, Cost, Shape, TotalCost, cost, total_cost};
 pub use run::{
     AMNESIA, DEFAULTS, EARLY_LOCKS, FAILOVER, LAST_CALLS, MIGRATION, NEVER_ROLLED_BACK, PLANS,
-    REVERT, Report, TWIN, UNTUNED, VETOES, is_set_back, run,
+    REVERT, Report, SNAPSHOTS, TWIN, UNTUNED, VETOES, is_set_back, run,
 };
 pub use truth::{Judge, Violation};
 pub use world::{Counters, Tracer};

@@ -90,6 +90,8 @@ pub struct Workload {
     pub has_early_locks: bool,
     /// Owners have half of their transactions born on one of so many hosts, counted from the first.
     pub birth_hosts: u32,
+    /// Owners also read from snapshots.
+    pub has_snapshots: bool,
     /// How often a store asks for a bookmark, unless that is as rarely as by default.
     pub bookmark_bytes: Option<usize>,
 }
@@ -338,6 +340,7 @@ impl Workload {
             has_plans: false,
             has_early_locks: false,
             birth_hosts: 0,
+            has_snapshots: false,
             bookmark_bytes: None,
         }
     }

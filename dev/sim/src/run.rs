@@ -81,6 +81,9 @@ pub const EARLY_LOCKS: u64 = 1 << 56;
 /// With this bit owners often have their transactions born on other hosts.
 pub const MIGRATION: u64 = 1 << 54;
 
+/// With this bit owners also read from snapshots.
+pub const SNAPSHOTS: u64 = 1 << 55;
+
 /// With this bit a run is short, and reverts one machine to a snapshot: its daemon, disk, servers and owners.
 pub const REVERT: u64 = 1 << 43;
 
@@ -122,7 +125,8 @@ pub fn is_set_back(seed: u64) -> bool {
 
 fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     let bits = TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER | VETOES | UNTUNED;
-    let mut dice = Dice::new(seed & !(bits | NEVER_ROLLED_BACK | PLANS | EARLY_LOCKS | MIGRATION));
+    let mut dice =
+        Dice::new(seed & !(bits | NEVER_ROLLED_BACK | SNAPSHOTS | PLANS | EARLY_LOCKS | MIGRATION));
     let is_untuned = seed & UNTUNED != 0;
     let mut mix = if is_untuned { Mix::draw_untuned } else { Mix::draw }(&mut dice, hosts);
     if seed & REVERT != 0 && seed & AMNESIA != 0 {
@@ -144,6 +148,7 @@ fn draw_mix(seed: u64, hosts: Option<u32>) -> (Mix, Dice) {
     }
     mix.config.disks_are_never_restored = !is_untuned && (seed % 4 == 3) != (seed & TWIN != 0);
     mix.workload.has_last_calls = seed & LAST_CALLS != 0;
+    mix.workload.has_snapshots = seed & SNAPSHOTS != 0;
     mix.workload.has_plans = seed & PLANS != 0;
     if seed & EARLY_LOCKS != 0 {
         mix.suit_early_locks(&mut dice);

@@ -83,16 +83,34 @@ public final class Amalgam implements AutoCloseable {
    * one run takes effect.
    */
   public <T, E extends Exception> T transact(Work<T, E> work) throws E {
+    return runTries(null, work);
+  }
+
+  /**
+   * Like {@link #transact}, for {@code work} that only reads stores. It sees one state of them all,
+   * with every commit that was acknowledged before, and holds no lock. No database can join it.
+   *
+   * @param stores those that it will read, by nested calls too. If it meets another, it runs again
+   *     with that one added
+   */
+  public <T, E extends Exception> T snapshot(Stores stores, Work<T, E> work) throws E {
+    return runTries(new Stores(stores), work);
+  }
+
+  private <T, E extends Exception> T runTries(Stores stores, Work<T, E> work) throws E {
     long started = System.nanoTime();
     long age = AmalgamTransactionManager.FIRST_TRY;
     AmalgamTransactionManager.Description description = manager.takeDescription();
     for (long pauseMillis = 2; ; pauseMillis = Math.min(2 * pauseMillis, 200)) {
       try {
         boolean canYield = System.nanoTime() - started < PATIENCE_NANOS / 2;
-        AmalgamTransaction transaction = manager.beginTry(age, canYield, description);
+        AmalgamTransaction transaction = manager.beginTry(age, canYield, description, stores);
         age = transaction.age;
         return runOnce(transaction, work);
       } catch (AbortedException abort) {
+        if (stores != null && stores.addLacking(abort)) {
+          continue;
+        }
         if (!abort.reason().isTransient()
             || System.nanoTime() - started > PATIENCE_NANOS
             || Thread.currentThread().isInterrupted()) {

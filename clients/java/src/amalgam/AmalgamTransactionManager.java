@@ -46,7 +46,7 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   @Override
   public void begin() throws NotSupportedException, SystemException {
     try {
-      beginTry(FIRST_TRY, false, takeDescription());
+      beginTry(FIRST_TRY, false, takeDescription(), null);
     } catch (IllegalStateException nested) {
       throw new NotSupportedException(nested.getMessage());
     } catch (AmalgamException error) {
@@ -127,11 +127,15 @@ public final class AmalgamTransactionManager implements TransactionManager, User
     return description;
   }
 
-  AmalgamTransaction beginTry(long age, boolean canYield, Description shown) {
+  /** With stores, it is a snapshot. */
+  AmalgamTransaction beginTry(long age, boolean canYield, Description shown, Stores stores) {
     checkNoTransaction();
     long millis = timeoutSeconds.get() * 1000L;
     long deadline = Workers.inMillis(millis);
-    long owner = Native.begin(host, millis, age, canYield, shown.label(), shown.traceparent());
+    long owner =
+        stores == null
+            ? Native.begin(host, millis, age, canYield, shown.label(), shown.traceparent())
+            : stores.begin(host, millis, age, shown);
     activity().turnTo(new AmalgamTransaction(this, owner, deadline));
     return getTransaction();
   }

@@ -64,6 +64,19 @@ final class Native {
   static native long begin(
       long host, long timeoutMillis, long age, boolean canYield, String label, String traceparent);
 
+  /** With a negative host, the daemon finds the store by its name. */
+  static native long beginSnapshot(
+      long host,
+      long timeoutMillis,
+      long age,
+      String label,
+      String traceparent,
+      int[] hosts,
+      String[] names);
+
+  /** "HOST NAME", if the message is that of a snapshot which lacks that store. Otherwise null. */
+  static native String lacking(String message);
+
   /** Returns the id, and then the replies unless they are lost. The key may be null. */
   static native byte[][] runPlan(
       long host,

@@ -92,7 +92,7 @@ public final class Plan {
     return this;
   }
 
-  private static int checked(int host) {
+  static int checked(int host) {
     if (host < 0) {
       throw new IllegalArgumentException("a host's number cannot be negative: " + host);
     }

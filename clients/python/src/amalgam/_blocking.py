@@ -7,7 +7,7 @@ import functools
 import sys
 import threading
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, NoReturn, ParamSpec, Self, TypeVar, Unpack, cast, overload
 
@@ -25,6 +25,7 @@ from ._once import Once, OnceOptions
 from ._owner import AsyncHost, Opening, Retries
 from ._plan import Committed, Plan
 from ._responses import Received
+from ._snapshot import StoreName, Stores
 from ._token import Response, Token
 from ._transaction import AsyncTransaction
 from ._wire import local_pb2 as local
@@ -173,6 +174,10 @@ class Host:
         """See `AsyncHost.with_traceparent`."""
         return self._around(self._host.with_traceparent(traceparent))
 
+    def with_snapshot(self, stores: Iterable[StoreName]) -> Self:
+        """See `AsyncHost.with_snapshot`."""
+        return self._around(self._host.with_snapshot(stores))
+
     def with_birth_host(self, host: int | None) -> Self:
         """See `AsyncHost.with_birth_host`."""
         return self._around(self._host.with_birth_host(host))
@@ -210,6 +215,15 @@ class Host:
     def run_plan(self, plan: Plan, **options: Unpack[OnceOptions]) -> Committed:
         """See `AsyncHost.run_plan`."""
         return background().wait(self._host.run_plan(plan, **options))
+
+    def snapshot(self, stores: Iterable[StoreName], work: Callable[[Transaction], T]) -> T:
+        """See `AsyncHost.snapshot`."""
+        host = self._around(self._host._with_stores(named := Stores(stores)))
+        while True:
+            try:
+                return host.transact(work)
+            except Exception as error:
+                named.add_lacking(error)
 
     def transactional(self, work: Callable[Concatenate[Transaction, P], T]) -> Callable[P, T]:
         """`transact` as a decorator, which supplies the function's first argument."""

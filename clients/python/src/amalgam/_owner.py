@@ -4,7 +4,7 @@ import asyncio
 import copy
 import functools
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack, cast
 
@@ -29,6 +29,7 @@ from ._link import Link, Path, answer, pauses, socket_path
 from ._once import Once, OnceOptions
 from ._plan import Committed, Plan
 from ._runtime import running_loop
+from ._snapshot import StoreName, Stores
 from ._transaction import NEVER_ISSUED, AsyncTransaction, ask_to_own, deadline_after
 from ._wire import local_pb2 as local
 from ._wire import txn_pb2
@@ -118,6 +119,7 @@ class AsyncHost:
         self._label: str | None = None
         self._traceparent: str | None = None
         self._birth_host: int | None = None
+        self._snapshot: Stores | None = None
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy for another process has the settings, and makes connections of its own."""
@@ -140,6 +142,13 @@ class AsyncHost:
         twin = self._twin()
         twin._traceparent = traceparent
         return twin
+
+    def with_snapshot(self, stores: Iterable[StoreName]) -> Self:
+        """A host on the same connections, whose transactions are snapshots of these stores.
+
+        One that reads another store is vetoed. See `snapshot`.
+        """
+        return self._with_stores(Stores(stores))
 
     def with_birth_host(self, host: int | None) -> Self:
         """A host on the same connections, whose transactions are born on that host.
@@ -215,6 +224,22 @@ class AsyncHost:
             with suppress(Error):
                 committed._replies = (await self._run_plan(request, once))._replies
         return committed
+
+    async def snapshot(
+        self, stores: Iterable[StoreName], work: Callable[[AsyncTransaction], Awaitable[T]]
+    ) -> T:
+        """Like `transact`, for `work` that only reads. It sees one state, and holds no lock.
+
+        That state has every commit that was acknowledged before. Name the `stores` that it will
+        read, by nested calls too, each as `(host, name)` or by a name from `amalgam service add`.
+        If it meets another, it runs again with that one added.
+        """
+        host = self._with_stores(named := Stores(stores))
+        while True:
+            try:
+                return await host.transact(work)
+            except Exception as error:
+                named.add_lacking(error)
 
     def transactional(
         self, work: Callable[Concatenate[AsyncTransaction, P], Awaitable[T]]
@@ -310,6 +335,11 @@ class AsyncHost:
         twin._connections = self._connections
         return twin
 
+    def _with_stores(self, stores: Stores) -> Self:
+        twin = self._twin()
+        twin._snapshot = stores
+        return twin
+
     async def _link(self) -> Link:
         connection = self._connection()
         async with connection.connecting:
@@ -331,6 +361,7 @@ class AsyncHost:
             timeout_ms=round(self.timeout * 1000),
             age=age,
             can_yield=can_yield,
+            is_snapshot=True if self._snapshot else None,
             label=self._label,
             traceparent=self._traceparent,
             birth_host=self._birth_host,
@@ -352,6 +383,20 @@ class AsyncHost:
             tx._drop()
 
     async def _open(self, request: Opening) -> AsyncTransaction:
+        tx = await self._own(request)
+        if self._snapshot and isinstance(request, local.Begin):
+            try:
+                asker = await self._own(self._begin(None, False))
+                try:
+                    await self._snapshot.open(tx, asker)
+                finally:
+                    asker._drop()
+            except BaseException:
+                tx._drop()
+                raise
+        return tx
+
+    async def _own(self, request: Opening) -> AsyncTransaction:
         deadline = deadline_after(self.timeout)
         async with before_commit(deadline):
             link = await self._link()

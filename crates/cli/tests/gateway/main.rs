@@ -16,6 +16,7 @@ mod refusals;
 mod rights;
 #[path = "../sdk/slow_socket.rs"]
 mod slow_socket;
+mod snapshots;
 mod tokens;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

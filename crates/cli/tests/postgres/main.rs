@@ -29,6 +29,7 @@ mod restored_log;
 mod rivals;
 mod roles;
 mod sets;
+mod snapshots;
 mod stamps;
 mod statements;
 #[allow(dead_code)]

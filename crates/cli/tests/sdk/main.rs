@@ -33,6 +33,7 @@ mod rights;
 mod scans;
 mod services;
 mod slow_socket;
+mod snapshots;
 mod styles;
 mod transports;
 mod trees;

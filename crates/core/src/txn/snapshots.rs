@@ -16,7 +16,7 @@ use crate::{
 /// An earlier daemon drops the mark, so a call that passed through one would take locks and could write.
 const SNAPSHOTS_SINCE: u32 = 12;
 
-fn is_snapshot(marks: Option<u32>) -> bool {
+pub(super) fn is_snapshot(marks: Option<u32>) -> bool {
     Marks::from(marks).contains(Marks::SNAPSHOT)
 }
 
@@ -37,10 +37,9 @@ pub(crate) fn refusal_for_snapshot(cx: &Context, request: &Request) -> Option<Re
 }
 
 /// Any other server with state would answer from the present.
-pub(super) fn check_server(cx: &TxnContext, txn: TxnId, server: ServerId) -> Result<(), Abort> {
+pub(super) fn check_server(cx: &TxnContext, server: ServerId) -> Result<(), Abort> {
     let server = &cx.servers[server];
-    if server.gives_snapshots || server.style == Style::Stateless || !is_snapshot(cx.marks.of(txn))
-    {
+    if server.gives_snapshots || server.style == Style::Stateless {
         return Ok(());
     }
     let why = format!(

@@ -122,10 +122,26 @@ struct Begin {
     /// Set it while you have tries to spare. A long queue may then turn this try away.
     #[serde(default)]
     can_yield: bool,
+    /// Makes it a snapshot of these stores, which only reads and holds no lock. It is vetoed if it reads another.
+    snapshot: Option<Vec<StoreName>>,
     /// Free text that `amalgam txn` and `amalgam slow` show.
     label: Option<String>,
     /// The host on which it is born, and whose log decides it. The default is the gateway's own host.
     birth_host: Option<u32>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct StoreName {
+    /// Leave it out for a name from `amalgam service add`.
+    host: Option<u32>,
+    service: String,
+}
+
+impl From<StoreName> for amalgam::snapshot::StoreName {
+    fn from(StoreName { host, service }: StoreName) -> Self {
+        Self { host, name: service }
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -151,6 +167,7 @@ async fn begin(
     let host = gateway
         .host_with(it.timeout_ms, it.label, it.birth_host, &headers)
         .with_yielding(it.can_yield);
+    let host = it.snapshot.map(|stores| host.with_snapshot(stores)).unwrap_or(host);
     let txn = host.begin_aged(it.age).await?;
     // The handle holds the id, and the client may be on a machine that outlives a rollback of this one.
     txn.proved_id().await?;
@@ -272,6 +289,8 @@ struct Transact {
     #[schema(value_type = Option<u32>, minimum = 1)]
     timeout_ms: Option<NonZeroU32>,
     once: Option<Once>,
+    /// Makes it a snapshot, which only reads and holds no lock. If it meets a store that is not named here, it runs again with that one added.
+    snapshot: Option<Vec<StoreName>>,
     /// Free text that `amalgam txn` and `amalgam slow` show.
     label: Option<String>,
     /// The host on which it is born, and whose log decides it. The default is the gateway's own host.
@@ -323,6 +342,13 @@ async fn transact(
         }
         Ok(replies)
     };
+    if let Some(stores) = it.snapshot {
+        if it.once.is_some() {
+            let why = "a snapshot changes nothing, so it is safe to repeat: leave out `once`";
+            return Err(Error::Refused(why.into()).into());
+        }
+        return Ok(Json(Replies { replies: host.snapshot(stores, work).await? }));
+    }
     let Some(once) = it.once else {
         return Ok(Json(Replies { replies: host.transact(work).await? }));
     };

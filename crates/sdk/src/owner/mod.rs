@@ -154,6 +154,11 @@ impl Host {
         Self { snapshot: Some(stores.into_iter().map(Into::into).collect()), ..self.clone() }
     }
 
+    /// Whether it is such a clone.
+    pub fn makes_snapshots(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
     /// A clone whose transactions are born on that host, whose log then decides them. So the failure of this machine
     /// leaves nobody in doubt. Each request takes one more round trip, and they cannot
     /// [checkpoint](Transaction::checkpoint) or be [handed over](Transaction::hand_over).
@@ -286,6 +291,19 @@ impl Host {
     }
 
     async fn begin_now(&self, age: Option<u64>) -> Result<Transaction> {
+        let txn = self.begin_unopened(age).await?;
+        if let Some(stores) = &self.snapshot {
+            // Boxed, or every transaction's future would be as large.
+            Box::pin(snapshot::open(self, &txn, stores)).await?;
+        }
+        if self.has_raced {
+            txn.call_one_by_one();
+        }
+        Ok(txn)
+    }
+
+    /// If it is a snapshot, it has no stores yet.
+    pub(crate) async fn begin_unopened(&self, age: Option<u64>) -> Result<Transaction> {
         let timeout_ms = self.timeout_ms();
         let deadline = Deadline::after(timeout_ms);
         let request = Begin {
@@ -301,15 +319,7 @@ impl Host {
             plan: self.plan.as_deref().cloned().map(Box::new),
         };
         let begin = async { Transaction::begin(self, request, deadline).await };
-        let txn = deadline.bound(begin).await.map_err(Error::before_commit)?;
-        if let Some(stores) = &self.snapshot {
-            // Boxed, or every transaction's future would be as large.
-            Box::pin(snapshot::open(&txn, stores)).await?;
-        }
-        if self.has_raced {
-            txn.call_one_by_one();
-        }
-        Ok(txn)
+        deadline.bound(begin).await.map_err(Error::before_commit)
     }
 
     /// Becomes the owner of a transaction that a process of this host has

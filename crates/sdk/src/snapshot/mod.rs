@@ -8,7 +8,7 @@ mod opening;
 use std::{fmt, time::Duration};
 
 use amalgam_wire::{Abort, HostId, Reason};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 
 pub use self::{entries::Entries, opening::Opening};
 use crate::{Caller, Error, Host, Result};
@@ -89,14 +89,18 @@ impl Host {
     }
 }
 
-/// Opens the snapshot as which this transaction has begun.
-pub(crate) async fn open(txn: &Caller, stores: &[StoreName]) -> Result<()> {
-    let (mut opening, chores) = (Opening::new(stores.into()), txn.for_chores());
+/// Opens the snapshot as which `txn` has begun on this host.
+pub(crate) async fn open(host: &Host, txn: &Caller, stores: &[StoreName]) -> Result<()> {
+    let (mut opening, asker) = (Opening::new(stores.into()), host.begin_unopened(None).await?);
     loop {
+        let caller = if opening.is_asking() { &asker } else { txn }.for_chores();
         let calls = opening.calls().into_iter();
-        let calls = calls.map(|(to, payload)| chores.call_unchecked(to.host, &to.name, payload));
+        let calls = calls.map(|(to, payload)| caller.call_unchecked(to.host, &to.name, payload));
         if opening.advance(try_join_all(calls).await?)? {
-            return txn.confirm().await;
+            try_join(txn.confirm(), asker.confirm()).await?;
+            // Or it would count among the aborts. Its outcome makes no difference.
+            _ = asker.commit().await;
+            return Ok(());
         }
     }
 }

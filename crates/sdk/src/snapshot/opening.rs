@@ -31,8 +31,9 @@ const FIRST_PAUSE_MS: u32 = 50;
 
 /// The calls that open a snapshot, in stages. [`crate::Host::with_snapshot`] makes them by itself.
 ///
-/// Make all [`Self::calls`], and give their replies to [`Self::advance`], until that says that it is open. Then
-/// [confirm](crate::Caller::confirm) the transaction, since an old copy of a replaced host may have answered.
+/// Begin two transactions as snapshots: the real one, and an [asker](Self::is_asking). Make all [`Self::calls`], and give
+/// their replies to [`Self::advance`], until that says that it is open. Then [confirm](crate::Caller::confirm) both,
+/// since an old copy of a replaced host may have answered, and end the asker.
 #[derive(Clone, Debug)]
 pub struct Opening {
     stores: Vec<StoreName>,
@@ -58,6 +59,12 @@ impl Opening {
     pub fn new(stores: Vec<StoreName>) -> Self {
         let (writers, working) = Default::default();
         Self { stores, stage: Stage::Pause, round: 1, pause_ms: 0, writers, working }
+    }
+
+    /// Whether the asker makes the calls of the present stage. A transaction fails with any host that it has called,
+    /// and a long snapshot must not depend on every host that happened to have a writer.
+    pub fn is_asking(&self) -> bool {
+        matches!(self.stage, Stage::Ask)
     }
 
     /// The callees and payloads of the present stage, to be called in parallel and with no escaping.
@@ -140,5 +147,72 @@ impl Opening {
                 reply_of(it).ok_or_else(|| Abort::new(Reason::Vetoed, no_store(store)))
             })
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use amalgam_wire::{STORE_REPLY_PREFIX, STORE_REQUEST_PREFIX, store::StoreRequest};
+
+    use super::*;
+
+    const WRITERS: [TxnId; 3] = [born_on(4), born_on(5), born_on(6)];
+
+    const fn born_on(birth: u32) -> TxnId {
+        TxnId { birth, term: 1, sequence: 1 }
+    }
+
+    impl Opening {
+        fn request(&self) -> Option<Kind> {
+            let payload = self.calls().remove(0).1;
+            StoreRequest::decode(payload.strip_prefix(STORE_REQUEST_PREFIX)?).unwrap().kind
+        }
+
+        /// Answers a stage as the one store would, or as hosts on which these are working.
+        fn answer(&mut self, working: &[TxnId], is_open: bool) -> Result<bool, Abort> {
+            let reply = |(to, _): (StoreName, _)| match to.name.is_empty() {
+                true => {
+                    let own = working.iter().filter(|it| Some(it.birth) == to.host);
+                    Working { txns: own.copied().collect() }.encode_to_vec().into()
+                }
+                false => {
+                    let (writers, is_open) = (WRITERS.into(), Some(is_open));
+                    let reply = StoreReply { writers, is_open, ..StoreReply::default() };
+                    [STORE_REPLY_PREFIX, &reply.encode_to_vec()].concat().into()
+                }
+            };
+            self.advance(self.calls().into_iter().map(reply).collect())
+        }
+    }
+
+    #[test]
+    fn hosts_are_asked_until_none_has_news() {
+        let mut opening = Opening::new(vec![(1, "stock").into()]);
+        // The rehearsal and the pause.
+        (0..3).for_each(|_| assert_eq!(opening.answer(&WRITERS, false), Ok(false)));
+        // The last may have used what the second has committed since its host answered.
+        for working in [&WRITERS[..2], &WRITERS[..1], &WRITERS[..1]] {
+            assert_eq!(opening.request(), None);
+            assert_eq!(opening.answer(working, false), Ok(false));
+        }
+        let resume = Resume { round: 2, included: WRITERS[1..].into() };
+        assert_eq!(opening.request(), Some(Kind::Resume(resume)));
+        assert_eq!(opening.answer(&[], true), Ok(true));
+    }
+
+    #[test]
+    fn a_pause_that_has_not_lasted_is_tried_again_for_longer_and_then_given_up() {
+        let (mut opening, mut pauses) = (Opening::new(vec![(1, "stock").into()]), Vec::new());
+        let abort = loop {
+            if let Some(Kind::Pause(pause)) = opening.request() {
+                pauses.push(pause.ms);
+            }
+            match opening.answer(&WRITERS, false) {
+                Ok(is_open) => assert!(!is_open),
+                Err(abort) => break abort,
+            }
+        };
+        assert_eq!(pauses, [0, 50, 100, 200, 400, 800, 1600]);
+        assert_eq!(abort.reason(), Reason::Overload);
     }
 }

@@ -12,8 +12,8 @@ use super::{CARGO, CUSTOMERS, Ink, PORTS, every_host, paint, port};
 
 const OPENING_CRATES: u64 = 500;
 const OPENING_DOLLARS: u64 = 50_000;
-const ALL_CRATES: u64 = (PORTS.len() * CARGO.len()) as u64 * OPENING_CRATES;
-const ALL_DOLLARS: u64 = (PORTS.len() * CUSTOMERS.len()) as u64 * OPENING_DOLLARS;
+pub const ALL_CRATES: u64 = (PORTS.len() * CARGO.len()) as u64 * OPENING_CRATES;
+pub const ALL_DOLLARS: u64 = (PORTS.len() * CUSTOMERS.len()) as u64 * OPENING_DOLLARS;
 
 /// Crates in stock, the customers' dollars, and the carrier's.
 type Row = [u64; 3];
@@ -63,7 +63,7 @@ pub async fn audit(host: &Host, shipped: &[Order<'_>]) -> Result<()> {
     check(bills.into_iter().all(|filed| filed), filed)
 }
 
-async fn read_row(mut txn: Caller, host: HostId) -> amalgam::Result<Row> {
+pub async fn read_row(mut txn: Caller, host: HostId) -> amalgam::Result<Row> {
     let crates = try_join_all(CARGO.map(|sku| stock(&mut txn, host, sku))).await?;
     let dollars = try_join_all(CUSTOMERS.map(|customer| balance(&mut txn, host, customer))).await?;
     Ok([crates.iter().sum(), dollars.iter().sum(), balance(&mut txn, host, CARRIER).await?])

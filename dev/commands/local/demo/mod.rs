@@ -3,6 +3,7 @@
 mod books;
 mod failover;
 mod gridlock;
+mod report;
 mod traffic;
 
 use std::{
@@ -53,6 +54,12 @@ async fn perform(directory: &Path) -> Result<()> {
 
     heading("The books");
     books::audit(&hosts[0], &shipped).await?;
+
+    heading("A report beside live bookings");
+    println!(
+        "  A snapshot reads one port after the other, slowly, while cargo moves between them.\n"
+    );
+    report::read_beside_shipments(&hosts).await?;
 
     heading("A deadlock across all five hosts");
     gridlock::make_and_break(&hosts).await?;

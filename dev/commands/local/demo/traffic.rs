@@ -15,7 +15,7 @@ use tokio::{
 
 use super::{CARGO, CUSTOMERS, Ink, PORTS, next_host, paint, port};
 
-const ORDERS: u32 = 300;
+pub const ORDERS: u32 = 300;
 const ORDER_GAP: Duration = Duration::from_millis(20);
 const ROW_GAP: Duration = Duration::from_millis(500);
 const VICTIM: HostId = 2;
@@ -48,7 +48,7 @@ pub async fn ship_through_a_crash(
     Ok(orders)
 }
 
-fn draw_order(number: u32, rng: &mut SmallRng) -> Order<'static> {
+pub fn draw_order(number: u32, rng: &mut SmallRng) -> Order<'static> {
     let from = rng.random_range(0..PORTS.len());
     Order {
         number: number.into(),

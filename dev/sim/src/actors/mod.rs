@@ -7,6 +7,7 @@ mod owner;
 mod plan;
 mod script;
 mod server;
+mod snapshot;
 mod store;
 
 use std::{fmt, rc::Rc, time::Duration};

@@ -16,6 +16,7 @@ use super::{
     courier::{BY_TOKEN, Courier},
     plan::PlanTry,
     script::{Ending, Interlude, Script, decode},
+    snapshot::SnapshotTry,
 };
 use crate::{dice::ms, mix::Workload, truth::require};
 
@@ -51,6 +52,7 @@ pub struct Owner {
     current: Option<Current>,
     /// In place of `current`.
     plan: Option<PlanTry>,
+    snapshot: Option<SnapshotTry>,
     /// The script and the age of one that is to be tried again.
     retry: Option<(Script, u64)>,
     questions: BTreeMap<u64, TxnId>,
@@ -105,6 +107,7 @@ impl Owner {
             tag: RESTED,
             current: None,
             plan: None,
+            snapshot: None,
             retry: None,
             questions,
         }
@@ -139,6 +142,9 @@ impl Owner {
             (Some(errand), retry) => (errand.script.clone(), retry.map(|(_, age)| age)),
             _ if !cx.working || self.insistent || self.baton.is_some() => return,
             (None, Some((script, age))) => (script, Some(age)),
+            (None, None) if cx.workload.has_snapshots && cx.dice.chance(300) => {
+                return self.snapshot = Some(SnapshotTry::begin(self.next_tag(), cx));
+            }
             (None, None) if cx.workload.has_early_locks && cx.dice.chance(850) => {
                 let has_to_move = cx.workload.birth_hosts > 0;
                 let host = if has_to_move { cx.dice.pick(&[0, 0, 0, 1]) } else { cx.host };
@@ -364,6 +370,18 @@ impl Owner {
         }
     }
 
+    /// `step` says whether the snapshot goes on.
+    fn follow_snapshot(
+        &mut self,
+        cx: &mut Context,
+        step: impl FnOnce(&mut SnapshotTry, &mut u64, &mut Context) -> bool,
+    ) {
+        if let Some(over) = self.snapshot.take_if(|it| !step(it, &mut self.tag, cx)) {
+            over.abandon(cx).into_iter().for_each(|cancel| cx.send(cancel));
+            self.rest(cx);
+        }
+    }
+
     fn handle_known(&mut self, known: Known, cx: &mut Context) {
         let txn = self.questions.remove(&known.tag).expect("one answer for each question");
         cx.truth.answer(txn, known.outcome(), cx.host);
@@ -407,6 +425,9 @@ impl Actor for Owner {
     }
 
     fn notice(&mut self, notice: Notice, cx: &mut Context) {
+        if self.snapshot.as_ref().is_some_and(|it| it.awaits(&notice)) {
+            return self.follow_snapshot(cx, |it, tags, cx| it.handle(notice, tags, cx));
+        }
         let Some(notice) = self.follow_plan(notice, cx) else { return };
         match notice {
             Notice::Begun(begun) => self.handle_begun(begun, cx),
@@ -433,6 +454,9 @@ impl Actor for Owner {
     fn timer(&mut self, token: u64, cx: &mut Context) {
         match &self.current {
             _ if token >= BY_TOKEN => self.courier.give_up(token, cx),
+            _ if self.snapshot.is_some() => {
+                self.follow_snapshot(cx, |it, tags, cx| token != it.tag || it.go_on(tags, cx))
+            }
             _ if self.plan.is_some() => self.handle_plan_timer(token, cx),
             None if token == RESTED => self.begin(cx),
             Some(current) if current.tag == token => match current.script.ending {
@@ -460,6 +484,7 @@ impl Actor for Owner {
             cx.truth.disown_heir(begun.txn);
         }
         self.plan.take().into_iter().for_each(|it| it.abandon(cx));
+        self.snapshot.take().into_iter().for_each(|it| _ = it.abandon(cx));
         self.questions.clear();
     }
 
@@ -470,7 +495,7 @@ impl Actor for Owner {
     }
 
     fn is_in_transaction(&self) -> bool {
-        self.current.is_some() || self.plan.is_some()
+        self.current.is_some() || self.plan.is_some() || self.snapshot.is_some()
     }
 
     fn unfinished(&self) -> Option<String> {
@@ -478,6 +503,8 @@ impl Actor for Owner {
             Some(format!("runs {:?}", current.begun.map(|begun| begun.txn)))
         } else if let Some(plan) = &self.plan {
             Some(format!("runs the plan {:?}", plan.begun.map(|begun| begun.txn)))
+        } else if self.snapshot.is_some() {
+            Some("reads from a snapshot".into())
         } else if let Some(txn) = self.questions.values().next() {
             Some(format!("has no answer about {txn}"))
         } else {

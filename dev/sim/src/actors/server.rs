@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use amalgam::{
     server::Offer,
-    store::{Hurdle, Machine},
+    store::{Hurdle, Machine, Stop, is_built_in},
 };
 use amalgam_core::Time;
 use amalgam_wire::{
@@ -35,6 +35,8 @@ pub struct Server {
     parts: BTreeMap<TxnId, Part>,
     /// By the number of the call.
     tasks: BTreeMap<u64, Task>,
+    /// The requests for the store itself that have to wait.
+    built_ins: Vec<(Hurdle, Invoke)>,
     /// Its own calls, by tag: the transaction, and the task unless it calls to prepare.
     calls: BTreeMap<u64, (TxnId, Option<u64>)>,
     last_tag: u64,
@@ -73,6 +75,7 @@ impl Server {
             is_ready: false,
             parts: BTreeMap::new(),
             tasks: BTreeMap::new(),
+            built_ins: Vec::new(),
             calls: BTreeMap::new(),
             last_tag: 1,
             courier: Courier::default(),
@@ -83,6 +86,9 @@ impl Server {
     fn invoke(&mut self, mut invoke: Invoke, cx: &mut Context) {
         if invoke.is_last() {
             return self.take_last_call(&invoke, cx);
+        }
+        if is_built_in(&invoke.payload) {
+            return self.answer(invoke, cx);
         }
         self.porter.admit(&mut invoke, cx);
         let Invoke { call, txn, payload, passes_after, .. } = invoke;
@@ -97,6 +103,18 @@ impl Server {
         let task = Task { txn, knowledge, id, job, is_last, hesitates, hurdle: None, accesses };
         self.tasks.insert(call, task);
         if hesitates { cx.after(hesitation, call) } else { self.access(call, cx) }
+    }
+
+    fn answer(&mut self, invoke: Invoke, cx: &mut Context) {
+        self.part(invoke.txn, cx.now);
+        let result = match self.store.as_mut().expect("only stores are asked").answer(&invoke, cx) {
+            Ok(reply) => Answer::Reply(reply).into(),
+            Err(Stop::Wait(hurdle)) => return self.built_ins.push((hurdle, invoke)),
+            Err(Stop::Aborted(abort)) => abort.into(),
+            Err(Stop::Rejected(why)) => Answer::Rejected(why).into(),
+        };
+        let offer = self.offer(invoke.txn, cx);
+        cx.send(Offer::reply(invoke.call, result, offer));
     }
 
     fn take_last_call(&mut self, &Invoke { call, txn, .. }: &Invoke, cx: &mut Context) {
@@ -261,6 +279,10 @@ impl Server {
             self.store.iter_mut().for_each(|it| it.pass_on(txn, &mut reply));
             self.porter.reply(reply, encode(&[]), cx);
         }
+        for (_, invoke) in self.built_ins.extract_if(.., |(_, it)| it.txn == txn) {
+            let result = Abort::new(Reason::Failure, "it ended during the call").into();
+            cx.send(Offer::reply(invoke.call, result, None));
+        }
         self.calls.retain(|_, (of, _)| *of != txn);
     }
 
@@ -285,10 +307,16 @@ impl Server {
 
     /// Lets the store finish what the last step has made possible.
     fn drive_store(&mut self, cx: &mut Context) {
+        if cx.workload.has_snapshots {
+            // That ends the pauses which are due.
+            self.send_requests(cx);
+        }
         while let Some(hurdle) = self.store.as_mut().and_then(Store::poll_cleared) {
             let waiting = self.tasks.iter().filter(|(_, task)| task.hurdle == Some(hurdle));
             let calls: Vec<_> = waiting.map(|(&call, _)| call).collect();
             calls.into_iter().for_each(|call| self.access(call, cx));
+            let cleared = Vec::from_iter(self.built_ins.extract_if(.., |(it, _)| *it == hurdle));
+            cleared.into_iter().for_each(|(_, invoke)| self.answer(invoke, cx));
         }
         self.send_requests(cx);
         if let Some(delay) = self.store.as_mut().and_then(|store| store.settle(cx)) {

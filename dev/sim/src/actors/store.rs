@@ -1,15 +1,15 @@
 //! The SDK's store, with its lock table and its recovery, watched by the truth.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use amalgam::{
     locks::Mode,
     server::Offer,
-    store::{Durability, Hurdle, Machine, Operation, Step},
+    store::{Durability, Hurdle, Machine, Operation, Step, Stop},
 };
 use amalgam_wire::{
     Abort, HostId, Reason, TxnId,
-    local::{Notice, Reply, Request},
+    local::{Invoke, Notice, Reply, Request},
 };
 use bytes::Bytes;
 
@@ -128,6 +128,10 @@ impl Store {
                 Err(Setback::Aborted(abort))
             }
         }
+    }
+
+    pub fn answer(&mut self, invoke: &Invoke, cx: &Context) -> Result<Bytes, Stop> {
+        self.machine.attempt(clock(cx), invoke.txn, invoke.call).answer(UNIX_EPOCH, &invoke.payload)
     }
 
     pub fn offer(&mut self, txn: TxnId) -> Option<Offer> {

@@ -73,6 +73,7 @@ pub(super) enum Vertex {
     Txn(TxnId),
     /// Comes after all that was acknowledged by then, and before all that began later.
     Moment(Instant),
+    Snapshot(super::SnapshotId),
 }
 
 pub(super) type Order = DiGraphMap<Vertex, (), FxBuildHasher>;
@@ -178,6 +179,7 @@ impl Truth {
             require!(self, false, Serializability, "no order fits {:?}", Vec::from_iter(txns));
         }
         self.judge_views(&by_data, &overwriters);
+        self.judge_snapshots(&real, &overwriters);
     }
 
     /// A transaction commits only if it had all its locks when it asked to. The news hides nearly

@@ -22,6 +22,7 @@ mod lineage;
 mod old_copies;
 mod remote_owners;
 mod reverts;
+mod snapshots;
 mod views;
 mod waits;
 
@@ -41,6 +42,7 @@ pub use self::{
     lineage::Entry,
     old_copies::HostCopy,
     remote_owners::RemoteOwner,
+    snapshots::SnapshotId,
     views::Knowledge,
 };
 
@@ -132,6 +134,7 @@ pub struct Truth {
     fork: Option<reverts::Fork>,
     cells: cells::Cells,
     early: early::Early,
+    snapshots: Vec<snapshots::Snapshot>,
     waits: waits::Waits,
     diaries: BTreeMap<HostId, diaries::Diary>,
 }

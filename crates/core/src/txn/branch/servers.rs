@@ -92,8 +92,7 @@ impl Branch {
         }
         let bytes = invocation.payload.as_ref().map_or(0, Bytes::len);
         let user = (invocation.txn.birth, self.user);
-        let room = snapshots::check_server(cx, self.txn, invocation.server)
-            .and_then(|()| self.participant.check_server(cx, invocation.server));
+        let room = self.participant.check_server(cx, invocation.server);
         if let Err(abort) = room.and_then(|()| cx.reserve_call(invocation.server, user, bytes)) {
             self.fail(cx, shared, abort);
             return invocation.give_up(cx);
@@ -139,7 +138,11 @@ impl Branch {
     fn check_rights(&mut self, cx: &TxnContext, invocation: &Invocation) -> Result<(), Abort> {
         let Some(payload) = &invocation.payload else { return Ok(()) };
         let credential = self.credentials.of(invocation.call);
-        let terms = (credential.caller(), credential.is_read_only);
+        let is_snapshot = snapshots::is_snapshot(cx.marks.of(self.txn));
+        if is_snapshot {
+            snapshots::check_server(cx, invocation.server)?;
+        }
+        let terms = (credential.caller(), credential.is_read_only || is_snapshot);
         if cx.rights.judge(cx, &cx.servers[invocation.server], terms, payload)? {
             self.credentials.restrict(invocation.call);
         }

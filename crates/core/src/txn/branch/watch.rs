@@ -16,6 +16,7 @@ use crate::{
             inquiry::{STALLED, Waiter},
         },
         shared::Shared,
+        snapshots,
         stop::Word,
     },
 };
@@ -150,6 +151,10 @@ impl Branch {
                 true => "the votes did not come in time",
                 false if self.chain.is_last_in_time() => {
                     "with its checkpoints, it has lasted for limits.transaction_s"
+                }
+                false if snapshots::is_snapshot(cx.marks.of(self.txn)) => {
+                    "the snapshot is too old: it may last for its owner's timeout, which can be \
+                     raised up to limits.transaction_s"
                 }
                 false => "its deadline passed",
             };

@@ -13,7 +13,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 use prost::Message;
 
-use super::{Cursor, Hurdle, Machine, Operation, Page, Step};
+use super::{Cursor, Hurdle, Machine, Operation, Page, Step, snapshots::write_in_snapshot};
 use crate::{
     locks::{Keys, Mode},
     store::{
@@ -145,8 +145,12 @@ impl Attempt<'_> {
     fn ensure_may_write(&mut self) -> Result<(), Stop> {
         match self.machine.parts.get_mut(&self.txn) {
             Some(part) if part.read_only_calls.contains(&self.call) => {
-                part.doomed = true;
-                Err(Stop::Aborted(crate::write_by_reader()))
+                let is_snapshot = self.machine.snapshots.is_one(self.txn);
+                Err(part.refuse(if is_snapshot {
+                    write_in_snapshot()
+                } else {
+                    crate::write_by_reader()
+                }))
             }
             _ => Ok(()),
         }

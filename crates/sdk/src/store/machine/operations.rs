@@ -116,9 +116,6 @@ impl Machine {
         match self.parts.get_mut(&txn) {
             None => Err(Step::Aborted(Abort::new(Reason::Vetoed, "it has let go of this store"))),
             Some(part) if part.is_displaced => Err(part.turn_away(CROWDED)),
-            Some(part) if is_write && self.snapshots.is_one(txn) => {
-                Err(part.doom("a snapshot cannot write"))
-            }
             Some(part) if is_write && part.voted => Err(part.doom("it wrote after its vote")),
             Some(_) => Ok(()),
         }

@@ -145,6 +145,10 @@ impl Snapshots {
     }
 }
 
+pub(super) fn write_in_snapshot() -> Abort {
+    Abort::new(Reason::Vetoed, "a snapshot only reads, and the handler would write")
+}
+
 impl Machine {
     /// Lets its snapshots keep so many bytes together, in place of [`BYTES_MAX`].
     pub fn with_snapshot_bytes(mut self, bytes: usize) -> Self {
@@ -225,7 +229,7 @@ impl Machine {
                 Ok(()) => Step::Done(self.read(txn, key)),
                 Err(step) => step,
             },
-            Operation::Write(..) => self.part(txn).doom("a snapshot cannot write"),
+            Operation::Write(..) => self.part(txn).doom(&write_in_snapshot().detail),
         }
     }
 

@@ -9,6 +9,7 @@ mod overlaps;
 mod passing;
 mod results;
 mod scans;
+mod snapshots;
 
 use std::{collections::BTreeSet, time::Duration};
 
