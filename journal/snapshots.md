@@ -67,5 +67,5 @@ These are three runs of the dev profile, which is far slower than a release, fro
 So an export raises p99 by 1.3 to 1.6 times, against the better baseline. On a machine that was so overloaded that bookings alone took seconds, one opening took 9 s.
 
 ## Checks
-- `amalgam sim --snapshots` puts each snapshot into the graph of commits and real time. Three in ten stores are left out of each, to order writers behind its back.
+- `amalgam sim --snapshots` puts each snapshot into the graph of commits and real time. At least three in ten stores are left out of each, to order writers behind its back.
 - `crates/cli/tests/sdk/snapshots` does the same from clients' records, on real daemons that are killed, paused, cut off and lose power, with a store that fails over.

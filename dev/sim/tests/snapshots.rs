@@ -1,8 +1,8 @@
 //! Owners that read from snapshots, under every kind of fault.
 
 use amalgam_sim::{
-    AMNESIA, Campaign, DEFAULTS, EARLY_LOCKS, FAILOVER, LAST_CALLS, NEVER_ROLLED_BACK, PLANS,
-    REVERT, SNAPSHOTS,
+    AMNESIA, Campaign, DEFAULTS, EARLY_LOCKS, FAILOVER, LAST_CALLS, MIGRATION, NEVER_ROLLED_BACK,
+    PLANS, REVERT, SNAPSHOTS,
 };
 
 fn run(bits: u64, seeds: u64) {
@@ -15,7 +15,7 @@ fn run(bits: u64, seeds: u64) {
 #[test]
 fn no_snapshot_is_a_mix_or_stale_under_faults() {
     run(DEFAULTS, 100);
-    run(LAST_CALLS | PLANS, 50);
+    run(LAST_CALLS | PLANS | MIGRATION, 50);
     run(NEVER_ROLLED_BACK, 50);
 }
 

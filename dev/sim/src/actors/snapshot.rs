@@ -18,6 +18,9 @@ use crate::{
     truth::{Cell, SnapshotId, StoreId},
 };
 
+/// In a large cluster, snapshots of most stores would be all that a run does.
+const USUAL_STORES_MAX: u32 = 8;
+
 pub struct SnapshotTry {
     /// That of its Begin, which is also the timer between its reads.
     pub tag: u64,
@@ -48,7 +51,8 @@ impl SnapshotTry {
             services.flat_map(|it| (0..workload.hosts_called).map(move |host| (host, it))),
         );
         places.extend((workload.roaming_hosts > 0).then_some((HostId::MAX, Service::Roaming)));
-        places.retain(|_| cx.dice.chance(700));
+        let share = (1000 * USUAL_STORES_MAX / places.len().max(1) as u32).min(700);
+        places.retain(|_| cx.dice.chance(share));
         let stores = Vec::from_iter(places.into_iter().map(|(host, service)| {
             let at = if service == Service::Roaming { workload.roaming_from } else { Some(host) };
             (

@@ -130,7 +130,7 @@ impl World {
             moved_away: None,
         });
         self.agenda.after(Duration::ZERO, Event::Fault(Action::StartDaemon(id)));
-        roles.into_iter().for_each(|role| self.add_process(id, role));
+        roles.into_iter().for_each(|role| self.add_one_process(id, role));
     }
 
     pub fn start_daemon(&mut self, id: MachineId) {

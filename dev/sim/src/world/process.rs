@@ -70,11 +70,15 @@ impl World {
     pub fn add_process(&mut self, machine: MachineId, role: Role) {
         let is_crowd = matches!(role, Role::Owner) && self.mix.workload.has_early_locks;
         for role in std::iter::repeat_n(role, if is_crowd { CROWD } else { 1 }) {
-            let id = self.processes.len();
-            self.processes.push(Process::new(machine, role));
-            self.machines[machine].processes.push(id);
-            self.agenda.after(Duration::ZERO, Event::Dial(id));
+            self.add_one_process(machine, role);
         }
+    }
+
+    pub(super) fn add_one_process(&mut self, machine: MachineId, role: Role) {
+        let id = self.processes.len();
+        self.processes.push(Process::new(machine, role));
+        self.machines[machine].processes.push(id);
+        self.agenda.after(Duration::ZERO, Event::Dial(id));
     }
 
     /// Puts a process back to where it was in a snapshot of this age. An owner takes the place of one that
