@@ -129,3 +129,13 @@ After the second attempt's changes, all of `crates/cli/tests/postgres` passed on
 
 The tests of `crates/cli/tests/postgres` ran on 14, 15 and 18. On 18 those of statements, isolation, keys, roles, lost locks and waits ran, and passed. On 14 all but the example's ran. Three of them cannot pass there, since they
 set `deadlock_timeout` as a role that 14 cannot grant that to.
+
+## A small joined transaction
+One keyed update through the proxy, on a pooled connection, was counted in PostgreSQL's log. The aim was to halve its time, which is nine times that of a direct one. **Nothing was changed, so that was missed.**
+
+| between | round trips |
+| --- | --- |
+| the driver and the proxy | 4: `BEGIN`, the join, the update and `COMMIT` |
+| the proxy and PostgreSQL | 4, as above, or 5 if the connection has been idle for 10 ms. Each further keyed statement takes 2 |
+
+PostgreSQL spent 0.5 ms on all its statements but `PREPARE` and `COMMIT PREPARED`, which each wait for a force. So, as [the ceiling](#the-ceiling) showed, trimming SQL cannot halve it. The round trips between hosts were not counted again.

@@ -28,10 +28,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
-|  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
+|  | [A PostgreSQL statement that locks a whole table waits until maintenance of that table has ended](postgres-maintenance-holds-up-a-scan.md) | open |
 |  | [The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`](postgres-orm-read-after-commit-is-refused.md) | open |
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
 |  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | open |
@@ -548,6 +548,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a reopening, two lost disks were rebuilt from one that was old](newcomers-trusted-an-old-survivor.md) | fixed |
 |  | [A service did not fail over from a crash loop or a full disk](no-failover-from-a-crash-loop.md) | fixed |
 |  | [On a full disk, a last file that was cut short was not mended from its mirror](no-room-to-mend.md) | fixed |
+|  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | fixed |
 |  | [The example clients take a proxy's error for the gateway's](node-client-misses-a-lost-response.md) | fixed |
 |  | [The Node client's `transact` runs its work again after that work has committed](node-transact-repeats-a-commit.md) | fixed |
 |  | [A backup was silent about a PostgreSQL adapter that makes no restore points](old-adapter-gets-no-restore-point.md) | fixed |

@@ -48,6 +48,23 @@ public class PostgresPoolTest extends PostgresFixture {
   }
 
   @Test
+  public void connectionsOfBurstAreGivenUp() throws Exception {
+    var burst = new ArrayList<Connection>();
+    var pids = new ArrayList<String>();
+    for (int i = 0; i < 8; i++) {
+      burst.add(books.getConnection());
+      var row = burst.get(i).createStatement().executeQuery("SELECT pg_backend_pid()");
+      row.next();
+      pids.add(row.getString(1));
+    }
+    for (var connection : burst) {
+      connection.close();
+    }
+    var open = "SELECT pid FROM pg_stat_activity WHERE pid IN (" + String.join(",", pids) + ")";
+    Rig.eventually(() -> outside(open).size() <= 1);
+  }
+
+  @Test
   public void readOnlyTransactionCommitsAndCannotWrite() throws Exception {
     manager.begin();
     books.getConnection().setReadOnly(true);

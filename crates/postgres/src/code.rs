@@ -19,19 +19,22 @@ use crate::{
 /// The parsed code of the tables that the transaction has locked, or with `$1` of all, and what needs no table.
 ///
 /// To print such code locks tables. So that is done only for the arguments of `set_config`, whose number is 2078.
+/// `$NEAR` lets it use the catalog's indexes.
 const ATTACHED: &str = "
     WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
     attached (id, is_for_writes, tree, rule, expression) AS (
-        SELECT ev_class, ev_type <> '1', ev_action::text, oid, NULL::pg_node_tree FROM pg_rewrite WHERE oid >= 16384
+        SELECT ev_class, ev_type <> '1', ev_action::text, oid, NULL::pg_node_tree FROM pg_rewrite
+                  WHERE oid >= 16384 AND ev_class $NEAR
         UNION ALL SELECT tgrelid, true, concat(':deferred ', tginitdeferred, ' :funcid ', tgfoid, ' ', tgqual), NULL, NULL
-                  FROM pg_trigger WHERE tgfoid >= 16384
-        UNION ALL SELECT adrelid, true, adbin::text, NULL, adbin FROM pg_attrdef
+                  FROM pg_trigger WHERE tgfoid >= 16384 AND tgrelid $NEAR
+        UNION ALL SELECT adrelid, true, adbin::text, NULL, adbin FROM pg_attrdef WHERE adrelid $NEAR
         UNION ALL SELECT conrelid, true, conbin::text, NULL, conbin FROM pg_constraint
-                  WHERE oid >= 16384 AND conbin IS NOT NULL
+                  WHERE oid >= 16384 AND conbin IS NOT NULL AND conrelid $NEAR
         UNION ALL SELECT polrelid, false, it::text, NULL, it
-                  FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS sides (it)
-        UNION ALL SELECT 0, true, typdefaultbin::text, NULL, typdefaultbin FROM pg_type
-                  WHERE oid >= 16384 AND typdefaultbin IS NOT NULL
+                  FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS sides (it) WHERE polrelid $NEAR
+        UNION ALL SELECT attrelid, true, typdefaultbin::text, NULL, typdefaultbin
+                  FROM pg_attribute, LATERAL (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid OFFSET 0) AS types
+                  WHERE atttypid >= 16384 AND typdefaultbin IS NOT NULL AND attrelid $NEAR
         UNION ALL SELECT 0, false, concat(':funcid ', oid, ' '), NULL, NULL FROM pg_proc
                   WHERE oid >= 16384 AND provolatile <> 'i' AND prolang > 13 AND oid IN (
                       SELECT oprcode FROM pg_operator WHERE oid >= 16384
@@ -122,8 +125,15 @@ impl Code {
         let mut code = Self::shown_by(query);
         let (mut words, mut ids) = (code.names.clone(), BTreeSet::new());
         code.sources.iter().for_each(|it| words.extend(words_in(it)));
-        let (mut rows, mut found) =
-            (connection.query(ATTACHED, &[&is_wide]).await?, BTreeSet::new());
+        let near = if is_wide {
+            "IS NOT NULL"
+        } else {
+            "= ANY(ARRAY(SELECT relation FROM held) || 0::oid)"
+        };
+        let (mut rows, mut found) = (
+            connection.query(&ATTACHED.replace("$NEAR", near), &[&is_wide]).await?,
+            BTreeSet::new(),
+        );
         let (mut asked_words, mut asked_ids) = Default::default();
         let is_deferred = |it: &mut Row| it.get::<_, &str>(1).starts_with(":deferred t");
         let mut deferred = Some(Vec::from_iter(rows.extract_if(.., is_deferred)));
@@ -176,6 +186,11 @@ impl Code {
         self.is_opaque()
             || self.has_row_marks
             || self.has_any(&["for"]) && self.has_any(&["update", "share"])
+    }
+
+    /// Whether it runs nothing of the user's, and so catches no error.
+    pub fn is_built_in(&self) -> bool {
+        !self.has_functions && !self.is_opaque()
     }
 
     /// Whether it may do what no source shows.

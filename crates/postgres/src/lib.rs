@@ -13,7 +13,7 @@
 //! | `lookups`, `sets`, `joins`, `joined` | lock all rows that have given values in an index, also along a join |
 //! | `upgrades` | have a retry take a writer's lock first |
 //! | `code`, `schema` | find all the code that a statement can reach, and lock the catalog if that reads it |
-//! | `scans`, `outsiders`, `tables` | find the tables that any other statement reads, and lock those |
+//! | `scans`, `outsiders`, `tables`, `maintenance` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `patience` | limits the waits that PostgreSQL does not see |
 //! | `connection`, `dial`, `tls`, `socket`, `raw`, `kept`, `query` | talk to PostgreSQL |
@@ -47,6 +47,7 @@ mod loads;
 mod locking;
 mod lookout;
 mod lookups;
+mod maintenance;
 mod names;
 mod numbers;
 mod outsiders;

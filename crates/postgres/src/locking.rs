@@ -30,7 +30,7 @@ use crate::{
     query::{Done, Prepared, Query},
     reach::Reach,
     reasons::reason,
-    scans::{self, Scans},
+    scans::{self, Scans, Sight},
     schema::{self, CATALOG},
     shape::{Shape, Strength, Verb},
     stamps::Known,
@@ -276,9 +276,9 @@ impl Locking<'_> {
         while goes_on {
             // They were not written for this moment, and may not come to an end. They run again at the end.
             self.command("SAVEPOINT amalgam; SET LOCAL statement_timeout = '1s'").await?;
-            let unlocked = match self.try_scanning(CHECK_DEFERRED, false).await {
+            let unlocked = match self.try_scanning(CHECK_DEFERRED, false, Sight::All).await {
                 Err(trouble) if trouble.is(&SqlState::QUERY_CANCELED) => BTreeMap::new(),
-                trial => trial?.1,
+                trial => trial?.map(|it| it.1).unwrap_or_default(),
             };
             self.undo_and_lock(CHECK_DEFERRED, &unlocked).await?;
             goes_on = !unlocked.is_empty();
@@ -316,7 +316,7 @@ impl Locking<'_> {
         self.wait_for_undone(written).await
     }
 
-    /// Each round but one locks another table, so they come to an end.
+    /// Each round but two locks another table, so they come to an end.
     async fn persist(&self, query: Query<'_>, mut way: Way) -> Result<Done, Trouble> {
         self.note_unkeyed();
         self.approach_catalog(query).await?;
@@ -325,14 +325,24 @@ impl Locking<'_> {
             self.claim_functions().await?;
         }
         let mut is_caught_up = self.adapter.promises.is_caught_up();
+        let mut sight = self.sight_for(query).await?;
         loop {
             let numbers = self.numbers_for(query).await?;
             // This must be known beforehand, since a cursor that the trial closes stays closed.
             let may_move_cursor = !self.connection.texts(OPEN).await?.is_empty()
                 && self.may_move_cursor(query).await?;
-            let (done, unlocked) = match way {
-                Way::Scanning => self.try_scanning(query, may_move_cursor).await?,
-                Way::Own => (query.run(self.connection).await, BTreeMap::new()),
+            if may_move_cursor {
+                sight = Sight::All;
+            }
+            let trial = match way {
+                Way::Scanning => self.try_scanning(query, may_move_cursor, sight).await?,
+                Way::Own => Some((query.run(self.connection).await, BTreeMap::new())),
+            };
+            let Some((done, unlocked)) = trial else {
+                sight = Sight::All;
+                self.undo_and_lock(query, &Tables::new()).await?;
+                self.note_undone(&numbers).await?;
+                continue;
             };
             let may_be_stale = |trouble| !is_caught_up && reason(trouble) == Reason::Vetoed;
             if unlocked.is_empty() && !done.as_ref().is_err_and(may_be_stale) {
@@ -366,11 +376,29 @@ impl Locking<'_> {
         Ok(!self.connection.query(MAY_MOVE_CURSOR, &[&query.text]).await?.is_empty())
     }
 
+    /// A guess, which the trial checks. A wrong one costs a second run, so a query that draws numbers gets none.
+    async fn sight_for(&self, query: Query<'_>) -> Result<Sight, Trouble> {
+        if !query.begins_with(&["select", "with", "table"])
+            || query.has_write()
+            || query.locks_for(&["update", "no", "share", "key"])
+        {
+            return Ok(Sight::All);
+        }
+        // To find its code may lock tables.
+        self.command("SAVEPOINT amalgam").await?;
+        let code = Code::after(query, self.connection).await?;
+        self.command("ROLLBACK TO amalgam; RELEASE amalgam").await?;
+        let is_plain = code.is_built_in() && !code.has_any(&["nextval", "setval", "into"]);
+        Ok(if is_plain { Sight::Locked } else { Sight::All })
+    }
+
+    /// Nothing if `sight` has proved too narrow.
     async fn try_scanning(
         &self,
         query: Query<'_>,
         may_move_cursor: bool,
-    ) -> Result<Trial, Trouble> {
+        sight: Sight,
+    ) -> Result<Option<Trial>, Trouble> {
         self.command(outsiders::NO_WORKERS).await?;
         if !self.part.rows.absences.is_empty() {
             // Neither the scans nor the locks of this check may pass for the statement's.
@@ -379,7 +407,7 @@ impl Locking<'_> {
             self.command("ROLLBACK TO amalgam; RELEASE amalgam").await?;
         }
         let era = self.adapter.promises.era.load(Relaxed);
-        let before = Scans::look(self.connection).await?;
+        let mut before = Scans::look_at(sight, self.connection).await?;
         self.part.rows.absences.forget(|table| before.covers(table));
         if query.is_read_only_in(self.txn) {
             self.command(READ_ONLY).await?;
@@ -393,7 +421,14 @@ impl Locking<'_> {
         if done.is_ok() {
             outsiders::check(self.connection, query).await?;
         }
-        let after = Scans::look(self.connection).await?;
+        let after = Scans::look_at(sight, self.connection).await?;
+        let code = Code::after(query, self.connection).await?;
+        if sight == Sight::Locked {
+            let has_only_read = done.is_ok() && !after.has_written_in_savepoint(&before);
+            if !(has_only_read && code.is_built_in() && before.add_new_tables(&after)) {
+                return Ok(None);
+            }
+        }
         let mut moved = None;
         if query.begins_with(&["fetch", "move"]) && !self.may_move_cursor(CHECK_DEFERRED).await? {
             moved = lex(query.text).filter(|it| !it.is(";")).last().map(Lexeme::name);
@@ -414,7 +449,6 @@ impl Locking<'_> {
             (&self.adapter.control, done.is_err() && query.is_in_savepoint());
         let mut unlocked =
             after.unlocked_since(&before, (query, is_caught), self.connection, outside).await?;
-        let code = Code::after(query, self.connection).await?;
         if query.has_write() {
             after.only_checked_by(&code).for_each(|it| touched.read.remove(it));
         }
@@ -456,7 +490,7 @@ impl Locking<'_> {
             after.note_views(&before, &mut lock(&self.part.views))?;
             self.claim_written(after.changed_since(&before).collect()).await?;
         }
-        Ok((done, unlocked))
+        Ok(Some((done, unlocked)))
     }
 
     /// It may wait for a lock, so only the transaction's end cuts it short.

@@ -12,8 +12,17 @@ use amalgam::Reason;
 use tokio_postgres::error::SqlState;
 
 use crate::{
-    absences, claims::Claim, connection::Trouble, lock, locking::Locking, query::Done,
-    reach::Reach, reasons::reason, restores::Ids, scans::Scans, settings::Applied,
+    absences,
+    claims::Claim,
+    connection::Trouble,
+    lock,
+    locking::Locking,
+    query::Done,
+    reach::Reach,
+    reasons::reason,
+    restores::Ids,
+    scans::{Scans, Sight},
+    settings::Applied,
 };
 
 /// The tables of whose other rows a write to these tells by succeeding: by a foreign key, or by a second unique one.
@@ -107,7 +116,8 @@ impl Locking<'_> {
 
     /// Rolls back to the innermost.
     pub async fn roll_back(&self) -> Result<Done, Trouble> {
-        let (part, mut covered) = (self.part, Scans::look(self.connection).await?.covered());
+        let (part, mut covered) =
+            (self.part, Scans::look_at(Sight::Locked, self.connection).await?.covered());
         let written = lock(&part.savepoints).open.last().map_or(Vec::new(), |it| it.changed.ids());
         for row in self.connection.query(CONSTRAINING, &[&written]).await? {
             covered.add(row.get(0), None);

@@ -29,15 +29,17 @@ const CATALOG_ID: u32 = 1259;
 /// transaction has dropped shows only by its lock, and has no name. Large objects are in two tables, each with an index.
 /// Their owners are in 1214, which no change to the catalog writes alone. [`FUNCTIONS`] are in 1255, 2605, 2617 and 3501.
 ///
-/// An unused table costs only a look at its counts. The arrays keep the planner from expecting many used ones.
+/// With `$ALL` it reads every table's counts, but for those in TOAST's schema, 99. The arrays keep the planner from
+/// expecting many used ones.
 const LOOK: &str = "
     WITH held AS MATERIALIZED (
         SELECT locktype, relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
     counted AS MATERIALIZED (
-        SELECT oid FROM pg_class WHERE oid >= 16384 AND CASE relkind
-            WHEN 'i' THEN pg_stat_get_xact_numscans(oid) > 0 WHEN 'm' THEN true
-            ELSE pg_stat_get_xact_numscans(oid) + pg_stat_get_xact_tuples_inserted(oid)
-                 + pg_stat_get_xact_blocks_fetched(oid) > 0 END),
+        SELECT oid FROM pg_class WHERE $ALL AND oid >= 16384 AND relnamespace <> 99 AND CASE
+            WHEN relkind = 'i' THEN pg_stat_get_xact_numscans(oid) > 0
+            WHEN relkind IN ('r', 'p', 'f') THEN pg_stat_get_xact_numscans(oid)
+                 + pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_blocks_fetched(oid) > 0
+            ELSE relkind = 'm' END),
     tables AS MATERIALIZED (
         SELECT oid, relkind::text AS kind, relname::text, xmin::text AS version,
                coalesce(pg_partition_root(oid)::oid, oid) AS root,
@@ -125,6 +127,15 @@ pub async fn written_tables(connection: &Connection) -> Result<Vec<String>, Trou
         .collect())
 }
 
+/// Which tables a look covers.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sight {
+    All,
+    /// Those on which the transaction has a lock, however many others there are. That shows all that a query has read
+    /// if it succeeds, writes nothing and runs no function of the user's, since only an error frees a lock.
+    Locked,
+}
+
 /// What a transaction has used so far.
 pub struct Scans {
     tables: HashMap<u32, Table>,
@@ -183,7 +194,11 @@ impl Table {
 
 impl Scans {
     pub async fn look(connection: &Connection) -> Result<Self, Trouble> {
-        let scans = Self::look_at_any_level(connection).await?;
+        Self::look_at(Sight::All, connection).await
+    }
+
+    pub async fn look_at(sight: Sight, connection: &Connection) -> Result<Self, Trouble> {
+        let scans = Self::read(sight, connection).await?;
         if !scans.is_read_committed {
             let why = "a lock cannot protect a snapshot that is older than it. Stay at READ \
                        COMMITTED, or use Sql::unlocked";
@@ -193,7 +208,12 @@ impl Scans {
     }
 
     pub async fn look_at_any_level(connection: &Connection) -> Result<Self, Trouble> {
-        let rows = connection.query(LOOK, &[]).await?;
+        Self::read(Sight::All, connection).await
+    }
+
+    async fn read(sight: Sight, connection: &Connection) -> Result<Self, Trouble> {
+        let question = LOOK.replace("$ALL", if sight == Sight::All { "true" } else { "false" });
+        let rows = connection.query(&question, &[]).await?;
         let tables = rows.iter().filter_map(|row| {
             let id = row.get::<_, Option<u32>>("oid").filter(|&it| it != connection.file.table)?;
             let table = Table {
@@ -227,6 +247,23 @@ impl Scans {
             object_writes,
             class_updates: rows[0].get("class_updates"),
         })
+    }
+
+    /// Completes a look at the locked tables with those that a query has locked by `after`. It has written none of
+    /// them. False if one is a materialized view, whose version is needed from before.
+    pub fn add_new_tables(&mut self, after: &Self) -> bool {
+        for (&id, &Table { inserts, updates, deletes, ref kind, .. }) in &after.tables {
+            if !self.tables.contains_key(&id) && kind == "m" {
+                return false;
+            }
+            self.tables.entry(id).or_insert(Table {
+                inserts,
+                updates,
+                deletes,
+                ..Table::default()
+            });
+        }
+        true
     }
 
     /// Whether no other session can write this table.

@@ -73,6 +73,7 @@ impl Locking<'_> {
                 // Two writers that each took SHARE would then wait for each other.
                 Need::Write => format!("LOCK {table} IN SHARE ROW EXCLUSIVE MODE"),
             };
+            Box::pin(self.wait_for_maintenance(table, opening)).await?;
             self.command(&format!("{opening}; {take}")).await?;
             // Only once, since it may also be in the way by a lock that it had before.
             if self.has_passed_a_writer(table).await? {

@@ -44,3 +44,14 @@ async fn a_transaction_in_doubt_holds_up_no_snapshot_of_other_rows() {
     let ended = sql(&*fleet.begin().await, 1, lines).await;
     assert!(!ended.is_err_and(|it| it.to_string().contains("55P03")), "it was held up");
 }
+
+// Known issue: journal/bugs/postgres-maintenance-holds-up-a-scan.md
+#[tokio::test]
+#[should_panic(expected = "it was held up")]
+async fn maintenance_holds_up_no_scan() {
+    let fleet = Fleet::start(2).await;
+    let vacuum = fleet.bypass(1).await;
+    vacuum.batch_execute(crate::costs::AS_A_VACUUM).await.unwrap();
+    let ended = sql(&*fleet.begin().await, 1, "SET LOCAL lock_timeout = 100\nTABLE cells").await;
+    assert!(!ended.is_err_and(|it| it.to_string().contains("55P03")), "it was held up");
+}

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod catalog;
+mod costs;
 mod crashes;
 mod dumps;
 mod effects;
