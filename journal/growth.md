@@ -24,7 +24,8 @@ The simulator makes links on demand, where daemons [make them ahead](packets.md#
 - **The bytes** are the ledgers' saves. A ledger holds a row of news, a watermark and about one unreleased part for each other host. Saves are limited to 250 kB a second.
   A profile at 120 hosts suggests 0.7 ms for one, so we expect turns of about 3 ms at 400 hosts and 7 ms at 1,000, every few seconds.
 
-**At 1,000 hosts we have no steady count.** In 2 s at 60,000 a second all committed. But each transaction still made 3.8 links, and so a third had a late proof. That came to 58 packets, with a p99 of 23 ms in the second second.
+**At 1,000 hosts we have no steady count,** only the first 1.5 s at 60 a second for each host, with `--no-overheads`. That took 47.1 packets and had a p99 of 15 ms, against 46.1 and 14 ms at 40 hosts.
+Log records were 27 against 17, most likely because each host was still learning the others' terms. With handshakes, a third of all transactions had a late proof in the first 2 s, and packets were 58.
 
 ## Waits
 Each host had 50 waits and 2 transactions a second, for 10 s. Cycles were closed at 5 and at 50 a second.
