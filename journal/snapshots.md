@@ -69,3 +69,5 @@ So an export raises p99 by 1.3 to 1.6 times, against the better baseline. On a m
 ## Checks
 - `amalgam sim --snapshots` puts each snapshot into the graph of commits and real time. At least three in ten stores are left out of each, to order writers behind its back.
 - `crates/cli/tests/sdk/snapshots` does the same from clients' records, on real daemons that are killed, paused, cut off and lose power, with a store that fails over.
+- One of 400 fresh seeds said that a snapshot had seen what never committed. The trace showed that it had committed: its host crashed before the owner heard, and the store found it in the log. Only the snapshot read that key afterwards, so the judge knew no outcome.
+  A snapshot's read now counts as hearing of the commit, as any other reader's does, and must agree with all who hear of it.

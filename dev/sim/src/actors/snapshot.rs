@@ -158,7 +158,7 @@ impl SnapshotTry {
         for key in (0..cx.workload.keys).filter(is_shown) {
             let entry = entries.iter().find(|it| it.key[..] == [key]);
             let saw = entry.and_then(|it| decode(&it.value).next());
-            cx.truth.show_snapshot(self.id, Cell { store, key }, saw);
+            cx.truth.show_snapshot((self.id, self.txns[0]), Cell { store, key }, saw);
         }
     }
 

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeSet;
 
+use amalgam_wire::TxnId;
 use petgraph::algo::kosaraju_scc;
 
 use super::{
-    AccessId, Cell, Instant, Truth,
+    AccessId, Cell, Hearer, Instant, Truth,
     cells::{Order, Overwriters, Vertex},
 };
 
@@ -27,7 +28,15 @@ impl Truth {
         self.snapshots.len() - 1
     }
 
-    pub fn show_snapshot(&mut self, id: SnapshotId, cell: Cell, saw: Option<AccessId>) {
+    /// Like any reader, it may be the only one to hear that a writer has committed.
+    pub fn show_snapshot(
+        &mut self,
+        (id, txn): (SnapshotId, TxnId),
+        cell: Cell,
+        saw: Option<AccessId>,
+    ) {
+        let writer = saw.map(|it| self.cells[it].txn).filter(|&it| !self.has_two_lives(it));
+        writer.into_iter().for_each(|it| self.note_fate(it, true, Hearer::Reader(txn)));
         let now = self.tick();
         self.snapshots[id].shown.push((now, cell, saw));
     }
