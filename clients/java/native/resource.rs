@@ -93,8 +93,8 @@ impl Resource {
             Ok(())
         };
         let opened = timeout(OPEN_TIME_MAX, opened).await;
-        let why = "its host is not open, or another process still has its name";
-        opened.map_err(|_| Error::Disconnected(why.into()))??;
+        let why = format!("its host is not open, or another process is still {:?}", resource.name);
+        opened.map_err(|_| Error::Disconnected(why))??;
         Ok((resource, task))
     }
 

@@ -50,7 +50,7 @@ class Daemon:
 
 @asynccontextmanager
 async def daemon_for(
-    client: Callable[[Path], Coroutine[Any, Any, Any]], **welcome: int
+    client: Callable[[Path], Coroutine[Any, Any, Any]], **welcome: Any
 ) -> AsyncIterator[Daemon]:
     """Runs `client` with the socket's path, and welcomes it."""
     accepted: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
