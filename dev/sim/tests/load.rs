@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use amalgam_lab::{
+    conditions::Slices,
     trace::{Trace, Transaction, ops},
     workload::Workload,
 };
@@ -607,6 +608,41 @@ fn hosts_that_lose_half_of_their_processor_time_do_not_hold_their_owners_back() 
     let workload = Workload { hottest_rate: 5.0, faults, ..Workload::new(12, 6, 1800.0, 4.0, 1) };
     let (p99, _) = p99_and_deadlocks(workload, 5, 10);
     assert!(p99 < 300, "{p99} ms");
+}
+
+/// The busiest host stalls for up to half a second, and its owners' requests then come together.
+#[test]
+fn a_host_that_alone_is_short_of_processor_time_does_not_keep_its_owners_waiting() {
+    let faults = "5:65/20,200".parse::<Slices>().unwrap().pauses(4.0).collect();
+    let workload = Workload { hottest_rate: 5.0, faults, ..Workload::new(12, 10, 1800.0, 4.0, 1) };
+    let conditions = Conditions { cpu: Duration::from_micros(40), ..on_virtual_machines() };
+    let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+    assert!(stories.iter().all(|it| matches!(it.end, Some((_, Ending::Done)))));
+    let longest = stories.iter().map(|it| it.held_back).max().unwrap();
+    assert!(longest < Duration::from_secs(1), "an owner is held back for {longest:?}");
+}
+
+/// Half of the transactions need one of the four, and many of those hold a hot lock elsewhere.
+#[test]
+fn hosts_that_cannot_keep_up_do_not_make_convoys_at_the_hot_keys_of_the_others() {
+    let trace = Workload::new(18, 10, 2700.0, 4.0, 1).trace().collect();
+    let us = Duration::from_micros;
+    let conditions = Conditions { cpu: us(10), slow_cpu: us(90), ..on_virtual_machines() };
+    let (stories, _) = play(&trace, Conditions { drain: Duration::ZERO, ..conditions }, 1);
+    let is_commit = |it: &&Story| matches!(it.end, Some((1_000_000..4_000_000, Ending::Done)));
+    let commits = stories.iter().filter(is_commit).count();
+    assert!(commits >= 6500, "{commits} commits of 8,100");
+}
+
+fn on_virtual_machines() -> Conditions {
+    Conditions {
+        replicas: 6,
+        never_rolled_back: true,
+        round_trip: Duration::from_micros(2300),
+        tail: Duration::from_millis(8),
+        overheads: Some(Overheads::measured(None)),
+        ..wide(None)
+    }
 }
 
 #[test]

@@ -339,6 +339,7 @@ impl Admission {
         let is_busy = signals.is_strained || self.round_trips.is_rising();
         let is_straggler = self.straggler.is_one(now);
         if is_straggler {
+            out.count("straggler_epochs");
             self.round_trips.excuse();
         }
         let shortage = match self.round_trips.end_epoch(now, hosts, places, take_answers) {
