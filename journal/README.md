@@ -140,6 +140,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [**Storms**](storms.md) | Why did 400 hosts jam when one came back, where 64 did not? | Each sender had a budget, and all aimed at one slow machine. Searches now spare it, and dials take turns |
 | [**One window**](one-window.md) | What did each controller of overload buy? | Little that one admission window does not |
 | [**Lines**](lines.md) | How do retries at a hot lock neither starve nor swamp it? | They keep their place in a line, and the lock invites them |
+| [**Stragglers**](stragglers.md) | Why did a few slow hosts jam a whole fleet? | Their own owners were held back for nothing, and hot locks let a second waiter in |
 
 ## Processes, packets and CPU
 | entry | question | answer |

@@ -1,5 +1,7 @@
 # A line at each hot lock
 
+> Since then [the invited have lost their extra place, and readers are invited together](stragglers.md).
+
 ## The problem
 A full lock queue turns a try away, and its retry came back after a random pause. That had three faults.
 
@@ -100,4 +102,4 @@ Owners that ask again as soon as they are served are always fresh, so the backlo
 The price: fresh work at a key waits its turn once that key's backlog is 15 s old. The backlog of the slow spell lasts for 10 s, so a much shorter time would cost that test.
 
 ## Left to try
-Readers in line could be invited together, since they share a turn. PostgreSQL's own locks have no lines, since their queues are not ours to watch.
+PostgreSQL's own locks have no lines, since their queues are not ours to watch.
