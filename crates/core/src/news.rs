@@ -11,11 +11,13 @@
 //! the news to each host before it brings the new value, and that host stops the transaction. This is the orphan
 //! detection of Argus. An ordinary abort makes no news.
 //!
-//! A message carries only the rows that have changed since the last one to the same host, and two digests. By
+//! A message carries only what has [changed](changes) since the last one to the same host, and two digests. By
 //! those the receiver sees that it has missed an update. It then holds that sender's messages, and asks for all.
 //!
 //! A first message would carry a row for every host. In a wide fleet it carries none once the news has spread, since the
 //! receiver most likely has the same table.
+
+mod changes;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -29,6 +31,7 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashMap;
 
+use self::changes::Changes;
 use crate::{Outbox, Time, ledger::News, relays, replica::Replicas};
 
 /// The question for all the news is repeated this often, as long as messages keep coming.
@@ -43,10 +46,7 @@ const PEERS_TO_AGREE: u32 = 8;
 #[derive(Default)]
 pub(crate) struct Newsfeed {
     news: News,
-    /// Counts the changes of `news`.
-    version: u64,
-    /// The version at which each row last changed.
-    changed_at: BTreeMap<HostId, u64>,
+    changes: Changes,
     /// How many peers have shown the same table since it last changed.
     agreeing: u32,
     is_logging: bool,
@@ -73,7 +73,7 @@ impl Newsfeed {
 
     /// Grows with every change of the table.
     pub fn version(&self) -> u64 {
-        self.version
+        self.changes.version()
     }
 
     /// Whether this host would still have all its news after its whole group has lost power.
@@ -97,17 +97,15 @@ impl Newsfeed {
     }
 
     pub fn learn(&mut self, row: &NewsRow, replicas: &mut Replicas) {
-        if self.news.has(row) {
-            return;
-        }
+        let Some(row) = self.news.unknown(row) else { return };
         if (1..row.term).contains(&self.news.term(row.host)) {
             self.deposed.push(row.host);
         }
-        if self.news.merge(row) {
-            (self.version, self.agreeing) = (self.version + 1, 0);
-            self.changed_at.insert(row.host, self.version);
+        if self.news.merge(&row) {
+            self.changes.note(&row);
+            self.agreeing = 0;
             if self.is_logging && !planted!("news-unlogged") {
-                replicas.write(row.clone().into());
+                replicas.write(row.into());
             }
         }
     }
@@ -136,22 +134,20 @@ impl Newsfeed {
     /// What the next message to this peer must carry.
     pub fn update_for(&mut self, to: HostId) -> NewsUpdate {
         let digest = self.news.digest();
-        let (version, since) = self.told.insert(to, (self.version, digest)).unwrap_or_default();
+        let (version, since) = self.told.insert(to, (self.version(), digest)).unwrap_or_default();
         let may_have_all = self.heard.get(&to) == Some(&digest) || self.agreeing >= PEERS_TO_AGREE;
-        if version == self.version
-            || version == 0 && may_have_all && relays::is_wide(self.changed_at.len() as u32)
+        if version == self.version()
+            || version == 0 && may_have_all && relays::is_wide(self.changes.hosts())
         {
             return NewsUpdate { digest, since: None, rows: Vec::new() };
         }
-        let changed = self.changed_at.iter().filter(|&(_, &at)| at > version);
-        let rows = changed.filter_map(|(&host, _)| self.news.row(host)).collect();
-        NewsUpdate { digest, since: Some(since), rows }
+        NewsUpdate { digest, since: Some(since), rows: self.changes.since(version, &self.news) }
     }
 
     /// The answer to a peer that has missed an update.
     pub fn all_for(&mut self, to: HostId) -> NewsUpdate {
         let digest = self.news.digest();
-        self.told.insert(to, (self.version, digest));
+        self.told.insert(to, (self.version(), digest));
         NewsUpdate { digest, since: Some(0), rows: self.news.rows().collect() }
     }
 

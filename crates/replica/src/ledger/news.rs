@@ -59,13 +59,14 @@ impl News {
         self.digest
     }
 
-    /// Whether the table has all that a row says.
-    pub fn has(&self, told: &NewsRow) -> bool {
-        self.rows.get(&told.host).is_some_and(|row| {
-            let is_known =
-                |ends: &[u64]| row.dead.get(&ends[0]).is_some_and(|it| ends[1] <= it.end);
-            told.term < row.term || told.term == row.term && told.dead.chunks_exact(2).all(is_known)
-        })
+    /// A row without the ranges that the table has, unless it has all that the row says.
+    pub fn unknown(&self, told: &NewsRow) -> Option<NewsRow> {
+        let row = self.rows.get(&told.host).filter(|row| row.term >= told.term);
+        let Some(row) = row else { return Some(told.clone()) };
+        let is_known = |ends: &[u64]| row.dead.get(&ends[0]).is_some_and(|it| ends[1] <= it.end);
+        let new = told.dead.chunks_exact(2).filter(|ends| row.term == told.term && !is_known(ends));
+        let dead = Vec::from_iter(new.flatten().copied());
+        (!dead.is_empty()).then_some(NewsRow { dead, ..*told })
     }
 
     /// Adds what a row says. False if that was known.
