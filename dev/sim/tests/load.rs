@@ -634,6 +634,22 @@ fn hosts_that_cannot_keep_up_do_not_make_convoys_at_the_hot_keys_of_the_others()
     assert!(commits >= 6500, "{commits} commits of 8,100");
 }
 
+/// Every host passes each death on to every other.
+#[test]
+fn a_wide_fleet_soon_stops_calling_a_deposed_host_and_so_makes_little_news() {
+    let faults = vec!["pause@1s+1500ms:5".parse().unwrap()];
+    let standard = Workload::new(96, 2, 3000.0, 2.5, 1);
+    let workload = Workload { hottest_rate: 15.0, faults, ..standard };
+    let (stories, counters) = play(&workload.trace().collect(), on_virtual_machines(), 1);
+    assert!(stories.iter().all(|it| matches!(it.end, Some((_, Ending::Done)))));
+    println!(
+        "{:?}",
+        ["declared_dead", "calls_to_down_hosts", "aborts_failure", "takeovers"]
+            .map(|it| counters.get(it))
+    );
+    assert!(counters["declared_dead"] < 150, "{} deaths", counters["declared_dead"]);
+}
+
 fn on_virtual_machines() -> Conditions {
     Conditions {
         replicas: 6,

@@ -31,7 +31,9 @@ impl Host {
             }
             false => {
                 host < cx.config.placement.hosts()
-                    && (cx.peers.is_down(cx.now, host) || cx.peers.is_closed(cx.now, host))
+                    && (cx.peers.is_down(cx.now, host)
+                        || cx.peers.is_closed(cx.now, host)
+                        || cx.peers.is_shunned(host))
             }
         };
         let Some(admitted) = admission.poll(cx.now, is_away) else { return false };

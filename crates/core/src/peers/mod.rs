@@ -32,7 +32,7 @@ use amalgam_wire::{
 use rustc_hash::FxHashMap;
 
 use self::pacing::Pacing;
-use crate::{Config, Outbox, Time, hedge::Hedge, overload::Strain};
+use crate::{Config, Outbox, Time, hedge::Hedge, overload::Strain, relays};
 
 /// Silence is measured in steps of this length, or of four round trips, up to the second length.
 const TICK: Duration = Duration::from_millis(25);
@@ -431,6 +431,12 @@ impl Peers {
     /// Whether retries should leave this host alone. Those of a whole fleet would keep it too busy to open.
     pub fn is_closed(&self, now: Time, host: HostId) -> bool {
         now < self.peers[host as usize].closed_until
+    }
+
+    /// Whether tries that can yield should not even call this host. A call that is given up makes news, which every
+    /// host passes to every other. In a wide fleet that costs more than the retries do.
+    pub fn is_shunned(&self, host: HostId) -> bool {
+        relays::is_wide(self.peers.len() as u32) && self.health(host) == Health::Deposed
     }
 
     /// Those that are known to be down.
