@@ -642,11 +642,6 @@ fn a_wide_fleet_soon_stops_calling_a_deposed_host_and_so_makes_little_news() {
     let workload = Workload { hottest_rate: 15.0, faults, ..standard };
     let (stories, counters) = play(&workload.trace().collect(), on_virtual_machines(), 1);
     assert!(stories.iter().all(|it| matches!(it.end, Some((_, Ending::Done)))));
-    println!(
-        "{:?}",
-        ["declared_dead", "calls_to_down_hosts", "aborts_failure", "takeovers"]
-            .map(|it| counters.get(it))
-    );
     assert!(counters["declared_dead"] < 150, "{} deaths", counters["declared_dead"]);
 }
 

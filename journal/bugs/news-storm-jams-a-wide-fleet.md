@@ -1,0 +1,19 @@
+---
+state: fixed
+---
+# In a fleet of hundreds, the news of one silent host's callers could jam every host
+
+Found on 400 virtual machines. Nothing was lost, but 91 decisions were late, and 13 stranded locks.
+
+## How it showed
+One host was deposed, or four were cut off. Each host then sent 13 MB a second in place of 0.9, the median daemon was 95% busy, and the fleet did not recover.
+
+## The cause
+A transaction that gives a call up is declared dead, and every host passes that on to every other. Each message carried whole rows, with all earlier deaths of their terms. Busy hosts were deposed in turn, which made more deaths.
+
+## The fix
+Only new deaths are sent and logged, and a wide fleet stops calling a host as soon as it is known to be deposed. [The journal](../stragglers.md#news) has the figures.
+Each death still crosses every link once. The 400 machines have not been run again, so we do not know that this is enough.
+
+## Tests
+`a_death_is_sent_without_the_earlier_ones` and `a_wide_fleet_soon_stops_calling_a_deposed_host_and_so_makes_little_news`.
