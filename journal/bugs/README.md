@@ -546,6 +546,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that was added while the service was down was called ready](new-standby-is-ready-but-never-takes-over.md) | fixed |
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](newcomer-pulls-starve-its-own-commits.md) | fixed |
 |  | [After a reopening, two lost disks were rebuilt from one that was old](newcomers-trusted-an-old-survivor.md) | fixed |
+|  | [In a fleet of hundreds, the news of one silent host's callers could jam every host](news-storm-jams-a-wide-fleet.md) | fixed |
 |  | [A service did not fail over from a crash loop or a full disk](no-failover-from-a-crash-loop.md) | fixed |
 |  | [On a full disk, a last file that was cut short was not mended from its mirror](no-room-to-mend.md) | fixed |
 |  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | fixed |
