@@ -1,4 +1,4 @@
-//! Early locks, which are not built yet: a store passes a hot lock on as its handler returns.
+//! Early locks: a store passes a hot lock on as its handler returns.
 //!
 //! Plans are born on the host of one hot key. Some first use a cold key on another host. Each then makes its call to the
 //! hot store, and with that call the root *allows* the store to pass the lock on. So the root does not know the reply
@@ -7,9 +7,10 @@
 //!
 //! The cold host may restart, and the hot host's machine may be rolled back with its store. Its whole group may lose
 //! power in any state: the judges look at every log that could then be elected, which covers a takeover too.
-//! Nothing after that election is modelled, nor are standbys, or cold keys beside a rollback.
+//! What follows that election, and standbys, are in [`takeovers`]. Cold keys beside a rollback are not modelled.
 
 mod steps;
+mod takeovers;
 
 use stateright::{Model, Property};
 
