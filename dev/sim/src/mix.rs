@@ -200,6 +200,9 @@ impl Mix {
         (workload.has_plans, workload.has_early_locks) = (true, true);
         workload.owners = workload.owners.div_ceil(3);
         (workload.plain, workload.reticent) = (workload.plain / 5, workload.reticent / 4);
+        // An owner that dies or runs out of time takes those behind it along.
+        workload.fickle = dice.pick(&[workload.fickle, 400]);
+        workload.short_deadlines = dice.pick(&[workload.short_deadlines, 600]);
         let more_keys = dice.pick(&[1, 2, 4]);
         workload.keys *= more_keys;
         workload.value_bytes_max = 4.max(workload.value_bytes_max / u32::from(more_keys));
