@@ -26,7 +26,7 @@ fn order(buyer: usize) -> Plan {
 /// More buyers come than there are crates. Each must hear of another stock, or that it is gone, and only the first pay.
 async fn sell_out(fleet: &Fleet, buy: impl AsyncFn(usize) -> Result<Vec<Bytes>>) {
     let answers = stream::iter(0..CRATES + 100).map(|it| buy(it)).buffered(AT_ONCE);
-    let mut stocks = Vec::new();
+    let mut stocks = Vec::<usize>::new();
     for (buyer, answer) in answers.collect::<Vec<_>>().await.into_iter().enumerate() {
         let note = fleet.call(2, "notes", &format!("get {buyer}")).await;
         assert_eq!(note == "paid", answer.is_ok(), "{answer:?}");
