@@ -11,7 +11,7 @@ const AT_ONCE: usize = 40;
 
 /// The tea is on host 0, and so are its buyers. Each leaves a note on host 2.
 async fn start() -> Fleet {
-    let fleet = Fleet::start(&["inventory"]).await;
+    let fleet = Fleet::start_with(4, &["inventory"], |spec| spec.rigged = true).await;
     fleet.add_store(2, "notes", Durability::Recoverable).await;
     fleet.call(0, "inventory", &format!("add tea {CRATES}")).await;
     fleet
