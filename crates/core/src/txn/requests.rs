@@ -119,7 +119,6 @@ impl Manager {
             (Request::Reply(reply), Some(server)) => {
                 cx.servers.note_reply(server, reply.call);
                 cx.servers.note_vote(server, reply.offer());
-                cx.servers.note_heat(server, &reply);
                 if let Some(&txn) = self.shared.calls.get(&reply.call) {
                     self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
                 }
