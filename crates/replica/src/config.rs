@@ -317,6 +317,9 @@ pub struct Config {
     /// A turn passes over the parts that say that they are idle. Only the simulator turns this off, to show that those
     /// would have done nothing. See `journal/cheaper-turns.md`.
     pub skips_idle_parts: bool,
+    /// Plans treat every store with early locks as hot. That gains nothing, and costs each two round trips. Only
+    /// tests turn it on, whose few plans would seldom heat a store. See `journal/early-locks.md`.
+    pub stores_are_always_hot: bool,
     /// A server is asked to checkpoint when its records have doubled, and grown by this much.
     pub checkpoint_bytes: u64,
     /// Standbys import a service's records ahead of time from this size on. That writes them once more for each
@@ -366,6 +369,7 @@ impl Config {
             scrub_interval: Duration::from_secs(6 * 3600),
             force_pace: Duration::from_micros(250),
             skips_idle_parts: true,
+            stores_are_always_hot: false,
             checkpoint_bytes: 256 << 10,
             follow_bytes: 1 << 20,
             patience: Duration::from_secs(1),

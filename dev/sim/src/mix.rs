@@ -196,6 +196,7 @@ impl Mix {
 
     /// A plan passes a lock on only if it has all its other locks and votes, so those must often be easy to get.
     pub fn suit_early_locks(&mut self, dice: &mut Dice) {
+        self.config.stores_are_always_hot = dice.chance(800);
         let workload = &mut self.workload;
         (workload.has_plans, workload.has_early_locks) = (true, true);
         workload.owners = workload.owners.div_ceil(3);

@@ -34,7 +34,7 @@ impl Thermometer {
         let (heat, is_turned_away) = (cx.servers[server].heat, is_refusal(reply));
         let to = owners_host(txns, txn);
         let is_due = |told: &Time| cx.now.since(*told) >= PERIOD;
-        let is_news = heat.is_hot() && self.0.get(&(server, to)).is_none_or(is_due);
+        let is_news = heat.is_hot(&cx.config) && self.0.get(&(server, to)).is_none_or(is_due);
         if (is_news || is_turned_away)
             && txns.intake() == Intake::All
             && super::is_available(&cx.config)
@@ -43,7 +43,7 @@ impl Thermometer {
             self.0.extend(is_news.then_some(((server, to), cx.now)));
             let hot = Hot {
                 server: cx.servers[server].name.clone(),
-                waits: heat.is_hot().then_some(heat.degree()),
+                waits: heat.is_hot(&cx.config).then_some(heat.degree()),
                 turned_away: txns.table().age(txn).filter(|_| is_turned_away),
             };
             cx.send(to, hot);

@@ -38,5 +38,5 @@ fn hot_store(cx: &Context, call: &PlannedCall) -> Option<ServerId> {
         _ => return None,
     };
     let (id, server) = cx.servers.named(name).map(|id| (id, &cx.servers[id]))?;
-    (server.passes_locks && server.heat.is_hot() && server.duty == duty).then_some(id)
+    (server.passes_locks && server.heat.is_hot(&cx.config) && server.duty == duty).then_some(id)
 }

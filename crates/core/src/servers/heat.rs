@@ -1,14 +1,16 @@
 //! Whether plans meet so often at a store's locks that these should be [passed on early](crate::txn).
 //!
 //! A daemon cannot see keys. So all plans that call a hot store [move to its host](crate::migration) and call it last,
-//! which takes them two round trips longer. That pays only near a key's limit. A short wait says nothing of that, but
-//! a refusal does. Once locks pass early nobody is refused, and the sign is that several plans are ahead at one lock.
+//! which takes them two round trips longer. That pays only near a key's limit. To meet one other at a lock says nothing of
+//! that. To meet several does, be they in its queue or on their way to the commit, and so does a refusal.
 //!
 //! This counts calls and not time, so a store is as hot after a pause as it was before.
 
 use amalgam_wire::{Answer, Reason, local::Reply};
 
-/// What a refusal weighs. A taker weighs one for each but the first who is ahead of it, and at most as much.
+use crate::Config;
+
+/// What a refusal weighs. Any other call weighs one for each but the first who is ahead of it, and at most as much.
 const REFUSAL: u32 = 8;
 /// The mean weight is that of about so many calls, and is kept in such fractions.
 const CALLS: u32 = 128;
@@ -32,8 +34,8 @@ impl Heat {
         self.is_hot = self.mean >= if self.is_hot { COOL } else { HOT };
     }
 
-    pub fn is_hot(self) -> bool {
-        self.is_hot
+    pub fn is_hot(self, config: &Config) -> bool {
+        self.is_hot || config.stores_are_always_hot
     }
 
     /// To compare hot stores.
@@ -53,21 +55,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_store_gets_hot_by_refusals_stays_so_by_takers_and_cools_without_either() {
-        let refusal =
-            Reply { result: Abort::new(Reason::Overload, "").into(), ..Reply::default() };
+    fn a_store_gets_hot_by_refusals_stays_so_while_plans_meet_several_and_then_cools() {
+        let refusal = Reply { result: Abort::new(Reason::Overload, "").into(), ..Reply::default() };
         let taker = |ahead| Reply {
             taken: Some(Taken { ahead, ..Taken::default() }.into()),
             ..Reply::default()
         };
         let waiter = Reply { has_waited: Some(true), ..Reply::default() };
         let mut heat = Heat::default();
-        let spells = [(&waiter, 1), (&refusal, 40), (&refusal, 10), (&taker(3), 10), (&taker(1), 1)];
+        let spells =
+            [(&waiter, 1), (&refusal, 40), (&refusal, 10), (&taker(3), 10), (&taker(1), 1)];
         let is_hot_after = spells.map(|(reply, one_in)| {
             for call in 0..2000 {
                 heat.note(if call % one_in == 0 { reply } else { &waiter });
             }
-            heat.is_hot()
+            heat.is_hot
         });
         assert_eq!(is_hot_after, [false, false, true, true, false]);
     }

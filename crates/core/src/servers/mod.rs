@@ -17,7 +17,12 @@ use amalgam_wire::{
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::{bulk::Bulk, heat::{Heat, is_refusal}, streams::Streams, succession::Succession};
+pub(crate) use self::{
+    bulk::Bulk,
+    heat::{Heat, is_refusal},
+    streams::Streams,
+    succession::Succession,
+};
 use crate::{Outbox, SessionId, Time, room};
 
 const NAMES_MAX: usize = 4096;

@@ -125,7 +125,7 @@ impl EarlyLocks {
         if self.store_of(txn) != Some(server) {
             return;
         }
-        cx.out.count("locks_taken_early");
+        cx.out.add("locks_taken_early", (taken.writers.len() + taken.readers.len()).min(1) as u64);
         let mut is_misled = false;
         let mut writers = Vec::new();
         for &writer in taken.writers.iter().filter(|&&it| it != txn) {

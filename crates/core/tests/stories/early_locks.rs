@@ -25,11 +25,11 @@ struct Buyer {
 
 impl Shop {
     fn new() -> Self {
-        let mut stage = Stage::with(12, |it| it.placement = Placement::ring(12, 6));
+        let mut stage = Stage::with(12, |it| {
+            (it.placement, it.stores_are_always_hot) = (Placement::ring(12, 6), true);
+        });
         let (owner, hot, cold) = (stage.owner(0), stage.server(0, HOT), stage.server(6, "store"));
         stage.warm_up(owner, &[hot, cold]);
-        stage.contended.push(hot);
-        (0..3).for_each(|_| _ = stage.transact(owner, &[hot]));
         Self { stage, hot, cold }
     }
 

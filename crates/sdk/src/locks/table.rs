@@ -218,6 +218,11 @@ impl LockTable {
         self.parties.get(&txn)?.keys.get(&ticket)
     }
 
+    /// How many wait for this lock.
+    pub(crate) fn waiters(&self, key: &[u8]) -> usize {
+        self.locks.get(key).map_or(0, Lock::waiters)
+    }
+
     /// How many keys the transaction has locked.
     pub fn held(&self, txn: TxnId) -> usize {
         self.parties.get(&txn).map_or(0, |party| party.held.len())

@@ -123,6 +123,7 @@ pub struct Machine {
     /// The sum of theirs.
     growth_bytes: u64,
     locks: LockTable,
+    has_early_locks: bool,
     traces: Traces,
     order: CallOrder,
     /// By age and birth host, the tries whose calls fitted no serial order, and what their owners were told.
@@ -188,6 +189,8 @@ struct Part {
     /// It broke a rule, whether or not its handler passed that on.
     doomed: bool,
     has_waited: bool,
+    /// The most others that it has met at one lock, since its last reply.
+    ahead: usize,
     /// If it is a plan that makes its last calls here.
     passage: Option<Box<Passage>>,
 }
@@ -222,6 +225,7 @@ impl Machine {
             parts: FxHashMap::default(),
             growth_bytes: 0,
             locks: LockTable::new(),
+            has_early_locks: early_locks,
             traces: Traces::default(),
             order: CallOrder::default(),
             tangled: BTreeMap::new(),

@@ -195,7 +195,9 @@ impl Machine {
         }
         let acquired = self.locks.acquire(now, txn, part.rank, key.clone(), mode);
         self.further_waits.note_change();
-        part.has_waited |= acquired != Acquired::Granted;
+        if acquired != Acquired::Granted {
+            (part.has_waited, part.ahead) = (true, part.ahead.max(self.locks.waiters(key)));
+        }
         if mode != Mode::Shared {
             self.note_claim(txn, key);
         }

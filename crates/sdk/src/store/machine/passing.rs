@@ -53,8 +53,6 @@ pub(super) struct Passage {
     /// Those whose writes it has seen, until they have committed, and those who have seen its own.
     writers: SmallVec<[TxnId; 2]>,
     takers: SmallVec<[TxnId; 2]>,
-    /// The most traces that it has met on one key.
-    ahead: usize,
     /// The keys on which it has left traces.
     keys: Vec<Bytes>,
     is_withdrawn: bool,
@@ -104,11 +102,18 @@ impl Machine {
     /// Follows [`Self::offer`] for every Reply, and gives its `taken`.
     /// After the last of a plan's last calls, their locks go to whoever waits for them.
     pub fn pass_on(&mut self, txn: TxnId, call: u64, answer: &Answer) -> Option<Box<Taken>> {
+        let ahead = std::mem::take(&mut self.parts.get_mut(&txn)?.ahead) as u32;
+        let taken = Taken { ahead, ..self.end_last_call(txn, call, answer).unwrap_or_default() };
+        (self.has_early_locks && taken != Taken::default()).then(|| taken.into())
+    }
+
+    /// Names those ahead. `None` if this is no last call.
+    fn end_last_call(&mut self, txn: TxnId, call: u64, answer: &Answer) -> Option<Taken> {
         let part = self.parts.get_mut(&txn)?;
         let passage = part.passage.as_mut()?;
         passage.calls.swap_remove(passage.calls.iter().position(|&it| it == call)?);
         passage.unanswered = passage.unanswered.saturating_sub(1);
-        let (writers, ahead) = (passage.writers.to_vec(), passage.ahead as u32);
+        let writers = passage.writers.to_vec();
         let is_last = passage.unanswered == 0 && passage.may_take();
         let mut readers = Vec::new();
         for traces in part.writes.keys().filter_map(|key| self.traces.on(key)) {
@@ -122,7 +127,7 @@ impl Machine {
             self.leave_traces(txn);
         }
         self.passage(txn).into_iter().for_each(|it| it.has_offered = false);
-        (ahead > 0).then(|| Taken { writers, readers, ahead }.into())
+        Some(Taken { writers, readers, ahead: 0 })
     }
 
     pub(super) fn note_last_call(&mut self, invoke: &Invoke) {
@@ -143,7 +148,9 @@ impl Machine {
         // An election may have voided the writer's decision, and would not void this one's.
         let is_of_its_term =
             writer.is_none_or(|it| it.term == txn.term || planted!("lock-passes-between-terms"));
-        let passage = self.part(txn).passage.as_mut();
+        let part = self.part(txn);
+        part.ahead = part.ahead.max(ahead);
+        let passage = part.passage.as_mut();
         let Some(passage) = passage.filter(|it| it.may_take() && is_of_its_term) else {
             return if planted!("anybody-takes-early") {
                 Ok(())
@@ -151,7 +158,6 @@ impl Machine {
                 self.await_traces(txn, key, mode)
             };
         };
-        passage.ahead = passage.ahead.max(ahead);
         if let Some(writer) = writer.filter(|it| !passage.writers.contains(it)) {
             passage.writers.push(writer);
             self.passage(writer).expect("it has left a trace").takers.push(txn);

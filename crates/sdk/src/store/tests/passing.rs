@@ -22,7 +22,9 @@ fn is_misled(step: Step) -> bool {
 impl Rig {
     /// The key "a" has the value 0.
     fn with_a() -> Self {
-        let mut rig = Self::new(Durability::Recoverable);
+        let machine = Machine::new("store", Durability::Recoverable.with_early_locks());
+        let mut rig = Self { machine, ..Self::new(Durability::Recoverable) };
+        rig.serve_requests();
         rig.commit(100, &put("a", 0, 1));
         rig
     }
@@ -179,4 +181,11 @@ fn a_large_value_keeps_its_lock() {
     rig.machine.attempt(rig.now, id(1), 1).append(&"a".into(), &bytes).unwrap();
     rig.reply(1);
     assert!(matches!(rig.call_last(2, &get("a")), Step::Wait(Hurdle::Lock(..))));
+}
+
+#[test]
+fn an_ordinary_call_says_how_many_it_has_met_in_a_queue() {
+    let (mut rig, write) = (Rig::with_a(), put("a", 1, 1));
+    (1..=3).for_each(|txn| _ = rig.run(txn, &write));
+    assert_eq!([1, 2, 3].map(|txn| rig.reply(txn).ahead), [0, 1, 2]);
 }
