@@ -46,7 +46,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [**Paced links**](paced-links.md) | How does the default commit send fewer packets, and hold hot locks for less time? | Links are paced while a queue stands. Contended work passes, goes to all guardians, and has watchers |
 | [**Plans**](plans.md) | How are independent calls sent as one request? | An owner within the daemon runs them. The real owner still sends Commit |
 | [**Migration**](migration.md) | How does a transaction get another coordinator than its owner's host? | It is born there. The owner's daemon forwards its requests, and remembers which stores are hot |
-| [Early locks](early-locks.md) | May a store pass a hot lock on as its handler returns? | In a model, yes: under twelve rules, one of which our first draft lacked |
+| [Early locks](early-locks.md) | May a store pass a hot lock on as its handler returns? | Yes, with standbys too: under fourteen rules, one of which our first draft lacked |
 | [On many machines](one-force-on-vms.md) | Does the commit with one force carry the target? | No. Packets queue, and hot keys are past their limit. Fewer packets helped |
 | [Four hundred hosts](four-hundred-hosts.md) | Do 400 machines carry the target, and where does their time go? | See its tables |
 | [Fences through relays](fence-relays.md) | How do 1,000 hosts fence at each other after a power loss? | Through one relay each, with about 2√n links for a host |

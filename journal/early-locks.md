@@ -1,4 +1,4 @@
-# Early locks: a model, before they are built
+# Early locks
 
 ## The problem
 A hot key's lock is held until its transaction's decision is forced. With *early locks*, a store that opts in gives it to the next [plan](plans.md) before that.
@@ -46,5 +46,73 @@ So withdrawing hides a write from takers, but frees the key for nobody else. Tak
 
 **No safety needs a plan to be spared its deadline** once it may have passed its lock on. The model aborts plans at any time. That rule only keeps one timeout from aborting all the takers behind it.
 
-## What it leaves out
-Standbys and takeovers of the store, what follows an election, nested calls, two hot keys, a cold key beside a rollback, and time. A store with standbys must be able to opt in, so that needs modelling first.
+## Standbys, and what follows an election
+`takeovers.rs` beside that model has three plans, two elections, a checkpoint and a standby: 248,000 states. The host goes on passing its lock until it learns of the election, and then sends its lost entries again, whose decisions are void.
+
+**A standby needs no rule of its own.** It replays an elected log, which holds a prefix of the decisions. The sketch lost writes under takeovers because it handed decisions to another log, and we never do. Two more rules showed up:
+
+| rule | without it |
+| --- | --- |
+| A lock passes only within one term | A decision is appended, and an election voids it. A plan of the new term takes its lock, is appended behind it, and commits |
+| A checkpoint copies only commits | A standby finds a write whose decision was lost |
+
+Neither model has nested calls, two hot keys, a cold key beside a rollback, or time. The simulator has those.
+
+## How it is built
+| question | chosen | the others |
+| --- | --- | --- |
+| How do ordinary transactions wait for a passed lock? | The lock leaves the table, and a *trace* stays on its key. An ordinary transaction gets the lock, and waits with it until the traces are gone. So it keeps its place in the queue, and later plans wait behind it | A fourth mode in the lock table would have reached the detector's copy and its proofs. Those who leave traces wait for no lock, so no cycle can pass through them |
+| Where does a taker's veto wait? | In the root, which holds back only the word to the owner. The store frees the lock at once | The model keeps it in the store. Each of the store's three drivers would then need a reply that waits. And once the goods are sold out, most calls are vetoes, which must not hold the lock until a force |
+| Where does a taker's own call wait? | In the root. It tells the store to keep that plan's locks, and makes the call when the store says that those ahead have committed | In the SDKs it would be written for calls, tokens and `confirm`, in two languages |
+| Must a writer follow an early reader? | Its decision does, since a snapshot or a backup could otherwise have the writer without the reader. It does not abort with the reader | |
+| A store dies with two writes of one key in doubt | It stays closed until they have ended, which takes the force that attaching needs anyway | Recovery could have learnt to chain them. It would then no longer refuse a log that is really wrong |
+| A plan with an idempotency key saves its replies after its last call | The store's own keys are never passed on, and the saving needs no other | Otherwise such plans would have held the hot lock for a proof and a call |
+| Several calls to the hot store | They go together, and the lock passes when all have replied | |
+| When is the last call made? | Only once the owner has asked to commit | All who came after it would wait for a slow owner |
+
+A last call is spared the lock's cap, since its queue moves at the speed of handlers. Admission bounds it.
+
+## When a store is hot
+Calling a store last costs a plan one round trip, for the proof of that reply, and moving there costs another. So a store must not count as hot for a few meetings by chance.
+`amalgam sim-load --hosts 8 --plans --seconds 4`, one run each: the p99 in ms of the worst of three seconds. The second row is of an earlier build.
+
+| a store is hot | 2,000 a second, and the hottest key gets 50 | 100 | 200 | 1,200 a second, a round trip of 4 ms |
+| --- | --- | --- | --- | --- |
+| never: no early locks | 12.4 | 22 | 1,398 | 50 |
+| after three waits in 200 calls, and plans do not move (our first guess) | 16.4 | | 2,160 | |
+| at one wait in four calls | 13.0 | 21 | 116 | 63 |
+| at one refusal in 16 calls, and stays so while takers meet several | 12.3 | 25 | 190 | 54 |
+| **the same, and long queues count too** | 12.3 | 24 | 59 | 54 |
+
+The first guess shows that **early locks gain nothing unless plans move:** only one in eight was born on the key's host. Long queues count since owners that cannot yield are seldom refused.
+The heat counts calls and not time, so a pause does not cool a store just when its backlog comes.
+
+## What it gains
+`amalgam bench --hosts 6 --one-hot-key --plans --early-locks` on 32 cores, with real fsync and checked histories: three runs of 2 to 4 s, in a release build without LTO.
+Before, such a key carried about 300 a second. In the runs marked *, the hypervisor withheld about a tenth of the CPU or more.
+
+| offered a second | p99, ms | |
+| --- | --- | --- |
+| 5,000 | 12, 45*, 47* | |
+| the same, with a standby | 32, 32, 14 | |
+| 2,000, with `--round-trip-ms 2,10` | 60, 83*, 89* | |
+| 10,000 | 36, 17, 35 | |
+| the same, with `machines_are_never_rolled_back` | 35, 39, 38 | p50 falls from 12 to 6 ms |
+| 14,000 | 923, 77, 118 | all commit, but this is the limit |
+| 20,000 for 3 s | never* | a third commit, and the others use up their 17 tries as `overload` |
+| 40,000 for 3 s | never* | 14 to 33% commit |
+
+The standard mix as plans, 3,000 a second on eight hosts, has a p99 of 9.5, 9.2 and 9.7 ms without early locks, and 9.3, 9.4 and 9.7 with them.
+In two earlier rounds with much CPU withheld it had 45 and 165 without, and 498 and 1,570 with. Those lost more CPU too, so we do not know whether stores that noise has heated made it worse.
+
+**Two misses.** Far past the limit, tries are refused so fast that owners spend their retries. We have not found by which bound.
+And after a pause of 2 s at 200 a second, half of the backlog has committed in 0.5 s, but 99% only in 2.1 s. With `patience_ms = 5000`, so that nobody takes over, that is 0.05 and 0.7 s.
+The lock seems no longer to be the cause: tries fail while the host is away, and each retry then sleeps for up to a second, although the host is back.
+
+## How it is checked
+- `amalgam sim --early-locks` goes with every other mix. Owners come in crowds, and most of their plans want one key of their own host. In four runs of five every store counts as hot.
+- The judges used to take whatever was read for committed. For a last call's read they do so once its plan commits, its handler calls another server, or its owner hears its veto. A new judge asks that a taker sees all the writes of those ahead, on any host, or none. All other reads are judged as before.
+- The history checker is unchanged, since no owner is shown anything new.
+- Each of 14 planted bugs fails a story of the root or a test of the store.
+
+**One seed failed, by a fault of the new mix.** Each replacement of a machine multiplied its crowd of owners by four. With 18,000 of them, a record outgrew the simulator's segments of 2 KiB. A replaced machine now keeps its crowd.
