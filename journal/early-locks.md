@@ -103,7 +103,9 @@ Before, such a key carried about 300 a second. In the runs marked *, the hypervi
 | 40,000 for 3 s | never* | 14 to 33% commit |
 
 The standard mix as plans, 3,000 a second on eight hosts, has a p99 of 9.5, 9.2 and 9.7 ms without early locks, and 9.3, 9.4 and 9.7 with them.
-In two earlier rounds with much CPU withheld it had 45 and 165 without, and 498 and 1,570 with. Those lost more CPU too, so we do not know whether stores that noise has heated made it worse.
+In two earlier rounds with much CPU withheld it had 45 and 165 without, and 498 and 1,570 with. Those lost more CPU too, so they prove little.
+But the simulator agrees that **early locks can deepen a jam of many hot keys.** At 2,000 a second with `--tail-ms 40`, p99 is 4.7 s without them and 11 s with. With `--round-trip-ms 8` it is 1.9 s and 0.55 s.
+Most likely that is the sketch's second hot key, which a plan now holds for one more round trip.
 
 **Two misses.** Far past the limit, tries are refused so fast that owners spend their retries. We have not found by which bound.
 And after a pause of 2 s at 200 a second, half of the backlog has committed in 0.5 s, but 99% only in 2.1 s. With `patience_ms = 5000`, so that nobody takes over, that is 0.05 and 0.7 s.
