@@ -27,6 +27,8 @@ bitflags::bitflags! {
         const SNAPSHOT = 1 << 20;
         /// It is a retry that has waited in a lock's line until its turn came.
         const INVITED = 1 << 16;
+        /// It can yield, and locks turn much of its birth host's work away. So it waits behind no holder that is stuck.
+        const WARY = 1 << 17;
     }
 }
 

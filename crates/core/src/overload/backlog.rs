@@ -10,6 +10,8 @@ use super::queue::Place;
 
 /// For each commit, so many fresh tries may be turned away before there is a limit, and so many of the backlog may then begin.
 const PER_COMMIT: f64 = 0.05;
+/// Fewer refusals than this say nothing about the fleet.
+const JAM_REFUSALS_MIN: f64 = 8.0;
 /// While timers are no later than this, the processors have room for the whole backlog.
 const LATENESS_MAX: Duration = Duration::from_micros(250);
 /// About how far those counts look back.
@@ -42,6 +44,11 @@ impl Backlog {
 
     pub fn is_limited(&self) -> bool {
         self.turns.is_some()
+    }
+
+    /// Whether locks turn so much fresh work away that their queues may be spreading.
+    pub fn sees_jam(&self) -> bool {
+        self.refusals > (PER_COMMIT * self.commits).max(JAM_REFUSALS_MIN)
     }
 
     pub fn note_begin(&mut self, is_uninvited: bool) {

@@ -17,8 +17,11 @@ use crate::Time;
 /// A blocker's root is told after this long. Most have ended by then, and cost no message.
 const TELL_AFTER: Duration = Duration::from_millis(8);
 /// These marks describe the owner, and only travel away from the root.
-const OF_THE_OWNER: Marks =
-    Marks::CAN_YIELD.union(Marks::BACKLOG).union(Marks::PACED).union(Marks::INVITED);
+const OF_THE_OWNER: Marks = Marks::CAN_YIELD
+    .union(Marks::BACKLOG)
+    .union(Marks::PACED)
+    .union(Marks::INVITED)
+    .union(Marks::WARY);
 /// The root acts on these while the transaction still waits, so they cannot wait for a return.
 const FOR_THE_ROOT: Marks = Marks::BLOCKER.union(Marks::CROWDED);
 

@@ -219,7 +219,14 @@ impl Admission {
     }
 
     /// The next request that may begin. `is_away` says whether a call to a host would fail at once.
-    pub fn poll(&mut self, now: Time, mut is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
+    pub fn poll(&mut self, now: Time, is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
+        let mut admitted = self.next(now, is_away)?;
+        let is_wary = admitted.marks.contains(Marks::CAN_YIELD) && self.backlog.sees_jam();
+        admitted.marks.set(Marks::WARY, is_wary);
+        Some(admitted)
+    }
+
+    fn next(&mut self, now: Time, mut is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
         while self.window.has_room(now, 1.0) {
             if let Some(place) = self.crowds.values_mut().find_map(|it| it.pop(now)) {
                 let Some(request) = self.queue.take(place) else { continue };

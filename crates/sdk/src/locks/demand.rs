@@ -18,6 +18,9 @@
 //! A *paced* try is turned away only from a lock that is far behind. It joins any other full queue, and the report of
 //! its wait says so. Its birth host then begins fewer such tries.
 //!
+//! Caps alone cannot end a jam. Each waiter's other locks gather waiters of their own, the more the longer it waits, and
+//! there are always more keys. So a *wary* try waits behind no holder that is [`STUCK`], not even in an empty queue.
+//!
 //! Old retries, the *backlog*, have one place in every queue. So they never keep fresh work waiting for long,
 //! and fresh work never starves them.
 
@@ -32,6 +35,8 @@ const CAP_MIN: usize = 2;
 const CAP_DIVISOR: usize = 20;
 /// A key is forgotten when it has not gone to a waiter for this long, or up to three times as long.
 const MEMORY: Duration = Duration::from_secs(4);
+/// A holder that has taken no lock here for this long most likely waits for another lock, or for a slow host.
+pub(super) const STUCK: Duration = Duration::from_millis(50);
 /// Either mark says that a transaction holds a contended lock.
 const MET_A_QUEUE: Marks = Marks::BLOCKER.union(Marks::WAITED);
 

@@ -65,6 +65,8 @@ struct Line {
     ahead: usize,
     /// How many have been let in since the oldest was last invited.
     passed: usize,
+    /// The last to join was wary, and would be turned away again while the holder is stuck.
+    is_wary: bool,
 }
 
 /// How full a lock's queue is.
@@ -74,6 +76,8 @@ pub(super) struct Queue {
     pub turns: Option<usize>,
     /// How many it needs to keep the lock at work.
     pub room: usize,
+    /// Its holder is stuck.
+    pub is_stuck: bool,
 }
 
 impl Lines {
@@ -84,6 +88,11 @@ impl Lines {
     /// Whether somebody waits in this lock's line.
     pub fn has_waiting(&self, key: &[u8]) -> bool {
         self.lines.get(key).is_some_and(|it| !it.waiting.is_empty())
+    }
+
+    /// Whether this lock has invited the transaction, and still expects it.
+    pub fn expects(&self, key: &[u8], txn: TxnId, age: u64) -> bool {
+        self.lines.get(key).is_some_and(|it| it.invited.iter().any(|it| it.1 == (age, txn.birth)))
     }
 
     /// Whether somebody older waits in this lock's line.
@@ -114,6 +123,7 @@ impl Lines {
         line.ahead = line.ahead.saturating_sub(rank.marks.contains(Marks::INVITED).into());
         self.places += usize::from(line.remove(who).is_none());
         line.waiting.insert(who, txn);
+        line.is_wary = rank.marks.contains(Marks::WARY);
         line.readers.extend((mode == Mode::Shared).then_some(who));
         line.tidy(now);
         if !rank.marks.contains(Marks::BACKLOG) {
@@ -190,7 +200,10 @@ impl Line {
     }
 
     /// Whose turn it is, if the queue has room.
-    fn choose(&mut self, Queue { turns, room }: Queue) -> Option<Who> {
+    fn choose(&mut self, Queue { turns, room, is_stuck }: Queue) -> Option<Who> {
+        if is_stuck && self.is_wary {
+            return None;
+        }
         let (turns, oldest) = (turns.unwrap_or(0), *self.waiting.keys().next()?);
         let has_backlog = self.waiting.len() > self.fresh.len();
         let who = if has_backlog && self.passed >= BACKLOG_ONE_IN && turns <= room {

@@ -14,13 +14,15 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Acquired, Blocked, Grant, Marks, Mode, REPORT_AFTER, Rank, Reporter, Ticket,
-    demand::{Ahead, Demand},
+    demand::{Ahead, Demand, STUCK},
     line::{Lines, Queue},
     lock::{Lock, Place},
     reports::Reports,
 };
 
 const TABLE: u32 = 0;
+/// So many of a shared lock's holders are looked at, to see whether one is stuck.
+const HOLDERS_SEEN: usize = 4;
 
 /// One server's locks, for the life of one connection to its daemon.
 ///
@@ -34,6 +36,8 @@ pub struct LockTable {
     /// Waits that are too young to report, by id, which is also the order in which they are due.
     young: BTreeMap<u64, YoungWait>,
     grants: VecDeque<Grant>,
+    /// Those that have got a lock since the table was last told the time.
+    moved: Vec<TxnId>,
     demand: Demand,
     lines: Lines,
     reports: Reports,
@@ -44,6 +48,8 @@ pub struct LockTable {
 #[derive(Debug, Default)]
 struct Party {
     held: Vec<Bytes>,
+    /// When it last asked for a lock, or got one after a wait.
+    moved_at: Option<Duration>,
     /// By the id of the claim, which is the order in which they began. One call may have very many.
     waits: BTreeMap<u64, Wait>,
     /// The claim with which it waits for each key.
@@ -92,6 +98,7 @@ impl LockTable {
             parties: FxHashMap::default(),
             young: BTreeMap::new(),
             grants: VecDeque::new(),
+            moved: Vec::new(),
             demand: Demand::default(),
             lines: Lines::default(),
             reports: Reports::new(TABLE),
@@ -114,7 +121,16 @@ impl LockTable {
         if self.lines.has(&key) && self.held_by(txn, &key).is_none() {
             self.lines.leave(&key, txn, rank.age);
         }
-        self.submit(Request { ticket, txn, rank, key, mode, since: now })
+        let acquired = self.submit(Request { ticket, txn, rank, key, mode, since: now });
+        self.moved.push(txn);
+        self.note_time(now);
+        acquired
+    }
+
+    fn note_time(&mut self, now: Duration) {
+        while let Some(txn) = self.moved.pop() {
+            self.parties.entry(txn).and_modify(|it| it.moved_at = Some(now));
+        }
     }
 
     /// The abort with which to answer, if this lock's queue is too long to join. Ask once before each [`Self::acquire`].
@@ -137,7 +153,11 @@ impl LockTable {
         // Ages come from the clocks of birth hosts, which may differ. So they alone keep nobody out of an empty queue.
         let has_overdue = self.lines.has_overdue(key, rank.age)
             && (ahead.turns > 0 || self.lines.has_stood_long(now, key));
-        if !self.demand.turns_away(now, key, Ahead { has_overdue, ..ahead }, marks) {
+        self.note_time(now);
+        let is_put_off = marks.contains(Marks::WARY | Marks::CAN_YIELD)
+            && is_stuck(self.locks.get(key), &self.parties, now)
+            && (ahead.turns > 0 || !self.lines.expects(key, txn, rank.age));
+        if !self.demand.turns_away(now, key, Ahead { has_overdue, ..ahead }, marks) && !is_put_off {
             None
         } else if marks.contains(Marks::CAN_YIELD) && self.lines.join(now, key, txn, rank, mode) {
             Some(Abort::in_line())
@@ -460,6 +480,7 @@ impl LockTable {
         let Claim { id, txn, .. } = waiter.claim;
         self.young.remove(&id);
         self.grants.push_back(Grant { txn, ticket: waiter.ticket });
+        self.moved.push(txn);
         let party = self.parties.entry(txn).or_default();
         if waiter.claim.standing() == Standing::Queued {
             party.held.push(key.clone());
@@ -483,6 +504,11 @@ impl LockTable {
         let lock = self.locks.get(&wait.request.key);
         lock.is_some_and(|lock| lock.is_obstacle(wait.place, (edge.blocker, edge.obstacle), queued))
     }
+}
+
+fn is_stuck(lock: Option<&Lock>, parties: &FxHashMap<TxnId, Party>, now: Duration) -> bool {
+    let holders = lock.into_iter().flat_map(Lock::holders).take(HOLDERS_SEEN);
+    holders.filter_map(|it| parties.get(&it.txn)?.moved_at).any(|at| now >= at + STUCK)
 }
 
 impl Party {
@@ -509,6 +535,7 @@ impl Reporter for LockTable {
     }
 
     fn poll_detector(&mut self, now: Duration) -> Option<ToDetector> {
+        self.note_time(now);
         while let Some(oldest) = self.young.first_entry().filter(|wait| wait.get().due <= now) {
             let YoungWait { key, place, .. } = oldest.remove();
             if let Some(lock) = self.locks.get_mut(&key) {
@@ -519,6 +546,7 @@ impl Reporter for LockTable {
             let txns = self.lines.invite(now, |key| Queue {
                 turns: self.locks.get(key).and_then(|it| it.turns_before(Mode::Exclusive)),
                 room: self.demand.room(key),
+                is_stuck: is_stuck(self.locks.get(key), &self.parties, now),
             });
             (!txns.is_empty()).then(|| ToDetector { kind: Some(Invite { txns }.into()) })
         })

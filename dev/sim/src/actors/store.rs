@@ -8,7 +8,7 @@ use amalgam::{
     store::{Durability, Hurdle, Machine, Operation, Step, Stop},
 };
 use amalgam_wire::{
-    Abort, HostId, Reason, TxnId,
+    Abort, HostId, Marks, Reason, TxnId,
     local::{Invoke, Notice, Reply, Request},
 };
 use bytes::Bytes;
@@ -29,6 +29,8 @@ pub struct Store {
     /// When its driver will next look for waits to report.
     alarm: Duration,
     had_waits: bool,
+    /// The transactions whose calls have come with that mark.
+    wary: std::collections::BTreeSet<TxnId>,
 }
 
 /// Why an access is not done.
@@ -59,7 +61,15 @@ impl Store {
             machine = machine.following(&mut earlier);
         }
         let is_plain = is_plain || !cx.coordinator_log;
-        Self { id, machine, is_plain, generation: (0, 0), alarm, had_waits: false }
+        Self {
+            id,
+            machine,
+            is_plain,
+            generation: (0, 0),
+            alarm,
+            had_waits: false,
+            wary: Default::default(),
+        }
     }
 
     pub fn handle(&mut self, notice: &Notice, cx: &mut Context) {
@@ -72,6 +82,11 @@ impl Store {
             if !is_unnamed_standby {
                 cx.truth.attach(self.id, self.generation);
             }
+        }
+        if let Notice::Invoke(invoke) = notice
+            && Marks::from(invoke.marks).contains(Marks::WARY)
+        {
+            self.wary.insert(invoke.txn);
         }
         if let Err(error) = self.machine.handle_notice(notice) {
             require!(cx.truth, false, Durability, "{:?} gave up: {error}", self.id);
@@ -123,7 +138,8 @@ impl Store {
             Step::Aborted(abort) => {
                 if abort.reason() == Reason::Overload {
                     let (Operation::Read(key, _) | Operation::Write(key, _)) = &operation;
-                    cx.truth.turn_away(txn, cx.process, key, &self.machine.locks().waits());
+                    let (waits, is_wary) = (self.machine.locks().waits(), self.wary.contains(&txn));
+                    cx.truth.turn_away((txn, is_wary), cx.process, key, &waits);
                 }
                 Err(Setback::Aborted(abort))
             }

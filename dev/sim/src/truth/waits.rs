@@ -77,11 +77,22 @@ impl Truth {
         self.waits.standing.insert(process, edges.map(|(edge, _)| (edge.clone(), since)).collect());
     }
 
-    /// A lock table that has these waits turns a request away. Others must be waiting for that lock, and
-    /// unless the owner has tries to spare, it must be a busy one.
-    pub fn turn_away(&self, txn: TxnId, process: ProcessId, key: &Bytes, waits: &[Blocked]) {
+    /// A lock table that has these waits turns a request away. Others must be waiting for that lock, unless the try
+    /// is wary. And unless the owner has tries to spare, it must be a busy one.
+    pub fn turn_away(
+        &self,
+        (txn, is_wary): (TxnId, bool),
+        process: ProcessId,
+        key: &Bytes,
+        waits: &[Blocked],
+    ) {
         let has_queue = waits.iter().any(|wait| wait.key == key && wait.waiter != txn);
-        require!(self, has_queue, Reasons, "{txn} was turned away from a lock without a queue");
+        require!(
+            self,
+            has_queue || is_wary,
+            Reasons,
+            "{txn} was turned away from a lock without a queue"
+        );
         let moved_at = self.waits.moved_at.get(&(process, key.clone()));
         let edges = self.waits.standing.get(&process).into_iter().flatten();
         let queued_at = edges.filter(|(edge, _)| edge.key == key).map(|(_, &(_, at))| at).min();

@@ -206,3 +206,21 @@ fn where_a_queue_would_spread_only_an_old_one_of_the_invited_waits_behind_anothe
         assert_eq!(key.inside.contains(&2000), is_let_in, "{marks:?}");
     }
 }
+
+#[test]
+fn a_wary_try_waits_in_line_while_the_holder_is_stuck_and_is_invited_when_that_lets_go() {
+    for (turns, marks, is_let_in) in
+        [(4, Marks::WARY, true), (5, Marks::empty(), true), (5, Marks::WARY, false)]
+    {
+        let mut key = Counter::default();
+        key.ask(1, FRESH);
+        key.turn = turns;
+        key.ask(2, marks);
+        assert_eq!(key.inside.contains(&2), is_let_in, "{marks:?} after {turns} turns");
+        let mut requests = std::iter::from_fn(|| key.table.poll_detector(ms(1000)));
+        assert!(!requests.any(|it| matches!(it.kind, Some(to_detector::Kind::Invite(_)))));
+        key.turn = 100;
+        key.play(2, |_| 0);
+        assert_eq!(key.served.len(), 2);
+    }
+}
