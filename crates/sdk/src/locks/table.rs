@@ -154,9 +154,12 @@ impl LockTable {
         let has_overdue = self.lines.has_overdue(key, rank.age)
             && (ahead.turns > 0 || self.lines.has_stood_long(now, key));
         self.note_time(now);
+        // Slow readers can keep a lock stuck for ever, so the oldest may wait when it asks again by itself.
+        let has_turn = self.lines.expects(key, txn, rank.age)
+            || is_uninvited && marks.contains(Marks::BACKLOG);
         let is_put_off = marks.contains(Marks::WARY | Marks::CAN_YIELD)
             && is_stuck(self.locks.get(key), &self.parties, now)
-            && (ahead.turns > 0 || !self.lines.expects(key, txn, rank.age));
+            && (ahead.turns > 0 || !has_turn);
         if !self.demand.turns_away(now, key, Ahead { has_overdue, ..ahead }, marks) && !is_put_off {
             None
         } else if marks.contains(Marks::CAN_YIELD) && self.lines.join(now, key, txn, rank, mode) {

@@ -224,3 +224,14 @@ fn a_wary_try_waits_in_line_while_the_holder_is_stuck_and_is_invited_when_that_l
         assert_eq!(key.served.len(), 2);
     }
 }
+
+#[test]
+fn the_oldest_wary_try_that_asks_again_by_itself_may_wait_behind_a_stuck_holder() {
+    let mut key = Counter::default();
+    key.ask(1, FRESH);
+    key.turn = 5;
+    [2, 3].into_iter().for_each(|who| key.ask(who, Marks::WARY));
+    key.turn = 255;
+    [3, 2].into_iter().for_each(|who| key.ask(who, Marks::WARY | Marks::BACKLOG));
+    assert_eq!((key.inside, key.refusals), (vec![1, 2], 3));
+}
