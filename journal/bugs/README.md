@@ -26,6 +26,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
+|  | [When hundreds of hot keys are past their limit, transactions on cool keys wait too](many-hot-keys-hold-up-cool-ones.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
@@ -40,6 +41,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
+|  | [A host whose own link and disk are slow can refuse most of its owners](slow-link-holds-back-its-owners.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |

@@ -34,7 +34,7 @@ After a jam most work is a retry, and so counts as contended. Its packets filled
 
 So a host spends none while it holds a backlog back, and it does that from half as many refusals. [The figures](../lines.md#extra-packets-beside-a-backlog).
 
-The 400 hosts have not been run again, so we do not know how much of their jam remains.
+[400 hosts still jam](../four-hundred-hosts.md#what-stands-in-the-way), for two other reasons.
 
 ## Tests
 `five_seconds_after_a_slow_spell_even_the_hottest_keys_are_prompt_again` and `a_stall_on_a_slow_network_holds_nobody_back_five_seconds_later`.
