@@ -29,3 +29,16 @@ The rows without a name in brackets ran `amalgam bench` for 5 s at 40 hosts and 
 
 **With a few percent of the CPU withheld, the hottest key is past its limit, and p99 is seconds.** [The journal](commit-roofline.md) says what limits the rest: wake-ups, and at 40 hosts the shared disk.
 The journal also has first figures, from a busy machine, for [counters](counters.md), [scans](store-scans.md), [Python](python-store.md), [PostgreSQL](postgres-speed.md) and [backups](backups.md).
+
+## 0.2.0 on many machines
+**Every target for many machines is missed, or was not run.** These are single runs of [`scripts/series`](../docs/traces.md#a-whole-series) on 100 virtual machines of 8 cores, with release builds and the default settings.
+The hypervisor withheld 10 to 13% of the CPU on average, and over half on the worst machine. The bare pattern had a p99 of 40 to 62 ms.
+Twelve such machines already jam on the standard mix, and so does a model of the protocol in C. So these runs have cooler keys or counters.
+
+| from a cold start | committed | p50, ms | p99, ms | |
+| --- | --- | --- | --- | --- |
+| 400 hosts, 60,000 a second for 20 s, `--hottest-rate 5` | all | 118 | 21,621 | It jammed after 8 s. The checker reported three locks as freed late, [probably in error](one-force-on-vms.md#a-hundred-machines) |
+| 400 hosts, 30,000 a second for 20 s, `--counters --waits 20000 --cycles 50` | 99.999% | 10,259 | 32,157 | It jammed at once. No waiter was lost. 358 cycles had a victim, after 998 ms at p99, and 342 had none |
+| 1,000 hosts, 60,000 a second for 15 s, `--hottest-rate 1` | all | 60 | 15,171 | Owners on the first ten machines had a p99 of 213 ms after 5 s |
+
+Five minutes of load, and faults at 400 hosts, have not been run.

@@ -100,7 +100,7 @@ So it saves a third of the segments, and at 48 hosts its effect on latency is wi
 | before gathering | 400 hosts, 60,000 a second | One machine's hosts were deposed and stayed closed. The run did not end |
 | | 400 hosts, 30,000 | That machine's owners were still being served 40 s after the load. The run did not end |
 | | without the ten worst machines: 360 hosts, 54,000 | All commit. p50 82, p99 10,301, 56 segments. Two other machines were now starved |
-| with it, on other machines | [three runs](../docs/benchmarks.md#020-on-many-machines) | 32 segments at 400 hosts, and 39 at 1,000 |
+| with it, on other machines | [three runs](benchmarks-of-0.2.0.md#020-on-many-machines) | 32 segments at 400 hosts, and 39 at 1,000 |
 
 The first of those three had a p99 of 180 to 500 ms from its third to its eighth second, on the ten machines that we looked at. Then one machine's hosts were deposed, and [the jam](bugs/wide-fleet-jams-on-slow-machines.md) lasted until the load ended.
 The run with counters had no control without gathering, so we do not know whether the spacing helped to jam it.
