@@ -52,6 +52,22 @@ public class OutcomeTest extends Fixture {
     assertEquals("1 1", Rig.both(cell));
   }
 
+  @Test
+  public void workWithLocalDatabaseCommitsAtAnotherBirthHost() throws Exception {
+    try (var edge = Amalgam.connect(Rig.socket(0), 2)) {
+      var database = edge.dataSource("edge-" + cell, Rig.mariadb());
+      String id =
+          edge.transact(
+              txn -> {
+                Rig.add(database, cell);
+                txn.call(1, "inventory", "add " + cell + " 1");
+                return txn.id();
+              });
+      assertTrue(id, id.startsWith("2."));
+      assertEquals("1 1", Rig.both(cell));
+    }
+  }
+
   private void loseSession() throws Exception {
     Rig.killSession(pool);
     amalgam.current().confirm();

@@ -23,6 +23,11 @@ impl Abort {
         Self { reason: reason.into(), detail: detail.into(), ..Self::default() }
     }
 
+    /// The refusal of a host that takes no such work, since it is being drained or stopped.
+    pub fn draining(host: HostId) -> Self {
+        Self::lost(host, format!("host {host} is draining"))
+    }
+
     /// A failure for want of a host, or of one of its services.
     pub fn lost(host: HostId, detail: impl Into<String>) -> Self {
         Self { lost_host: Some(host), ..Self::new(Reason::Failure, detail) }

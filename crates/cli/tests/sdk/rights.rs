@@ -103,6 +103,23 @@ async fn a_reader_writes_nothing_there_nor_through_that_server_but_may_write_els
 }
 
 #[tokio::test]
+async fn an_owner_gains_no_right_by_naming_a_birth_host() {
+    let fleet = start().await;
+    let (edge, call) =
+        (fleet.hosts[0].with_birth_host(1), |mut txn: Caller| txn.call(1, "kv", "put k 2"));
+    fleet.allow(1, CLOSED);
+    assert_vetoed(edge.transact(call).await, CALL);
+    assert_vetoed(edge.run_plan(Plan::new().call(1, "kv", "get k")).await, CALL);
+    fleet.allow(1, "");
+    edge.transact(call).await.unwrap();
+    fleet.allow(0, &format!("[access]\nreaders = [\"{}\"]", nix::unistd::geteuid()));
+    assert_vetoed(edge.transact(call).await, WRITE);
+    let report = edge.with_snapshot([(1, "kv")]);
+    assert_eq!(report.transact(|mut txn| txn.call(1, "kv", "get k")).await.unwrap(), "2");
+    fleet.settle().await;
+}
+
+#[tokio::test]
 async fn no_write_of_a_store_passes_even_if_its_handler_swallows_the_error() {
     async fn swallow(mut txn: Access, way: Bytes) -> Result<Bytes> {
         _ = match &way[..] {

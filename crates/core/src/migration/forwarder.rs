@@ -1,14 +1,11 @@
 //! The owners' half: chooses where each transaction is born, and passes on the requests of those born elsewhere.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use amalgam_wire::{
     Abort, HostId, Secret, TxnId,
     local::{
-        Begin, Call, Cancel, Checkpoint, Commit, Confirm, Finished, HandOver, Issue, Recall,
+        Begin, Call, Cancel, Checkpoint, Commit, Confirm, HandOver, Issue, Notice, Recall, Refused,
         Request,
     },
     peer::{Forwarded, Hot},
@@ -22,21 +19,28 @@ use super::{
     hot_servers::HotServers,
     route::{Route, Taken},
 };
-use crate::{Intake, Recipient, SessionId, State, Time, context::Context};
+use crate::{Intake, Recipient, Service, SessionId, State, Time, context::Context};
 
-/// A retry hears this late that it cannot begin, since owners count on the daemon to make them pause.
-const PAUSE: Duration = Duration::from_millis(250);
+/// A retry waits so long for a birth host that is away, since owners count on the daemon to make them pause.
+const PAUSE_MS_MAX: u32 = 1000;
 
 pub(crate) struct Forwarder {
     /// By birth host.
     routes: BTreeMap<HostId, Route>,
     /// The transactions that their owners have yet to end, and whose roots take no more of their requests.
     lost: BTreeMap<(SessionId, TxnId), Abort>,
-    /// The requests to begin that will be refused, and when.
-    paused: VecDeque<(Time, SessionId, Finished)>,
+    paused: VecDeque<Paused>,
     hot_servers: HotServers,
     random: SmallRng,
     tick_at: Time,
+}
+
+/// A retry whose birth host is away.
+struct Paused {
+    since: Time,
+    birth: HostId,
+    session: SessionId,
+    begin: Begin,
 }
 
 impl Forwarder {
@@ -114,42 +118,74 @@ impl Forwarder {
         session: SessionId,
         begin: Begin,
     ) -> Option<Begin> {
+        let Some(birth) = self.choose(cx, &begin) else { return Some(begin) };
         let (here, tag) = (cx.config.host, begin.tag);
+        let refusal = match cx.config.placement.state(birth) {
+            None | Some(State::Removed) => {
+                Refused { tag, why: format!("there is no host {birth}") }.into()
+            }
+            _ if !super::is_available(&cx.config) => {
+                let why = format!(
+                    "to begin on host {birth} from here takes release 0.4.0 on all hosts, and then `amalgam fleet upgrade`"
+                );
+                Refused { tag, why }.into()
+            }
+            _ if intake < Intake::All => Notice::from(finished(tag, Abort::draining(here))),
+            _ if cx.peers.is_down(cx.now, birth) => {
+                let map = &cx.config.placement;
+                self.hot_servers.note_away(cx.now, map, birth);
+                // A service with standbys may run elsewhere by now. Any other plan needs that host, wherever it is born.
+                let may_move = |it: &Service| it.hosts.contains(&birth);
+                if begin.birth_host.is_none() && map.services().iter().any(may_move) {
+                    return Some(begin);
+                }
+                match begin.age.is_some() && self.paused.len() < cx.config.transactions_max {
+                    true => self.paused.push_back(Paused { since: cx.now, birth, session, begin }),
+                    false => cx.notify(session, finished(tag, unreachable(birth))),
+                }
+                return None;
+            }
+            _ => {
+                self.forward_begin(cx, birth, session, begin);
+                return None;
+            }
+        };
+        if begin.birth_host.is_none() {
+            return Some(begin);
+        }
+        cx.notify(session, refusal);
+        None
+    }
+
+    /// The birth host, unless that is this one.
+    fn choose(&mut self, cx: &Context, begin: &Begin) -> Option<HostId> {
         // Calls that go one by one are not made last, so they gain nothing there.
         let plan = begin.plan.as_deref().filter(|_| !begin.has_raced());
         let hot = || self.hot_servers.choose(cx.now, &cx.config.placement, plan?, begin.age);
-        let Some(birth) = begin.birth_host.or_else(hot).filter(|&it| it != here) else {
-            return Some(begin);
-        };
-        let refusal = match cx.config.placement.state(birth) {
-            None | Some(State::Removed) => Err(format!("there is no host {birth}")),
-            _ if !super::is_available(&cx.config) => Err(format!(
-                "to begin on host {birth} from here takes release 0.4.0 on all hosts, and then `amalgam fleet upgrade`"
-            )),
-            _ if intake < Intake::All => {
-                Ok(Some(Abort::lost(here, format!("host {here} is draining"))))
-            }
-            _ if cx.peers.is_down(cx.now, birth) => Ok(Some(unreachable(birth))),
-            _ => Ok(reserve(cx, birth, begin.encoded_len()).err()),
-        };
-        match refusal {
-            Ok(None) => {
-                cx.out.count(if begin.birth_host.is_some() {
-                    "begins_elsewhere"
-                } else {
-                    "plans_moved"
-                });
-                let new = || Route::new(Channel::new(cx.now, birth, self.random.random(), true));
-                self.routes.entry(birth).or_insert_with(new).forward(cx, session, begin.into());
-            }
-            _ if begin.birth_host.is_none() => return Some(begin),
-            Ok(Some(abort)) if begin.age.is_some() => {
-                self.paused.push_back((cx.now + PAUSE, session, finished(tag, abort)));
-            }
-            Ok(Some(abort)) => cx.notify(session, finished(tag, abort)),
-            Err(why) => cx.refuse(session, tag, why),
+        begin.birth_host.or_else(hot).filter(|&it| it != cx.config.host)
+    }
+
+    fn forward_begin(&mut self, cx: &mut Context, birth: HostId, session: SessionId, begin: Begin) {
+        if let Err(abort) = reserve(cx, birth, begin.encoded_len()) {
+            return cx.notify(session, finished(begin.tag, abort));
         }
-        None
+        cx.out.count(if begin.birth_host.is_some() { "begins_elsewhere" } else { "plans_moved" });
+        let new = || Route::new(Channel::new(cx.now, birth, self.random.random(), true));
+        self.routes.entry(birth).or_insert_with(new).forward(cx, session, begin.into());
+    }
+
+    /// Lets a retry go on if its birth host is back, or refuses it if it has waited long enough.
+    fn resume(&mut self, cx: &mut Context, paused: Paused) {
+        let Paused { since, birth, session, ref begin } = paused;
+        let waited_ms = cx.now.since(since).as_millis() as u32;
+        if waited_ms >= PAUSE_MS_MAX.min(begin.timeout_ms / 4) {
+            cx.notify(session, finished(begin.tag, unreachable(birth)));
+        } else if cx.peers.is_down(cx.now, birth) {
+            self.paused.push_back(paused);
+        } else {
+            let begin = Begin { timeout_ms: begin.timeout_ms - waited_ms, ..paused.begin };
+            self.forward_begin(cx, birth, session, begin);
+        }
     }
 
     /// Whether the session owns a transaction that was born elsewhere, and has not asked to commit it.
@@ -173,7 +209,8 @@ impl Forwarder {
         };
         match route.take(cx, message, |owned| self.lost.contains_key(&owned)) {
             Taken::Fine => {}
-            Taken::TakesNoWork => self.hot_servers.forget(from),
+            Taken::Draining => self.hot_servers.forget(from),
+            Taken::Closed => self.hot_servers.note_away(cx.now, &cx.config.placement, from),
             Taken::Last => self.handle_link_lost(cx, from),
         }
     }
@@ -183,7 +220,7 @@ impl Forwarder {
     }
 
     pub fn handle_link_lost(&mut self, cx: &mut Context, peer: HostId) {
-        self.hot_servers.forget(peer);
+        self.hot_servers.note_away(cx.now, &cx.config.placement, peer);
         let Some(route) = self.routes.remove(&peer) else { return };
         let (abort, (owned, asked)) = (unreachable(peer), route.close(&mut cx.out));
         cx.out.count("owner_channels_lost");
@@ -196,7 +233,7 @@ impl Forwarder {
     pub fn handle_disconnected(&mut self, cx: &mut Context, session: SessionId) {
         self.routes.values_mut().for_each(|it| it.handle_disconnected(cx, session));
         self.lost.retain(|(owner, _), _| *owner != session);
-        self.paused.retain(|(_, owner, _)| *owner != session);
+        self.paused.retain(|it| it.session != session);
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
@@ -204,9 +241,7 @@ impl Forwarder {
             return;
         }
         self.tick_at = cx.now + TICK;
-        while let Some((_, session, refusal)) = self.paused.pop_front_if(|it| it.0 <= cx.now) {
-            cx.notify(session, refusal);
-        }
+        std::mem::take(&mut self.paused).into_iter().for_each(|it| self.resume(cx, it));
         for (_, unused) in self.routes.extract_if(.., |_, it| it.is_unused(cx.now)) {
             unused.close(&mut cx.out);
         }

@@ -59,7 +59,16 @@ impl HotServers {
         }
     }
 
-    /// The host takes no plans just now.
+    /// The host cannot renew anything, and its servers will be the hotter when it is back. Only those with standbys may
+    /// go on elsewhere.
+    pub fn note_away(&mut self, now: Time, map: &Placement, host: HostId) {
+        let Some(servers) = self.servers.get_mut(&host) else { return };
+        let is_recent = |it: &Entry| now < it.until + RENEWAL_TIME;
+        servers.retain(|name, it| is_recent(it) && map.service_at(host, name).is_none());
+        servers.values_mut().for_each(|it| it.until = now + MEMORY);
+    }
+
+    /// The host takes calls, but no plans.
     pub fn forget(&mut self, host: HostId) {
         self.servers.remove(&host);
     }
@@ -141,6 +150,15 @@ mod tests {
         servers.note(at(0), 2, hot("stock", None, Some(77)));
         let ages = [None, Some(76), Some(77), Some(77)];
         assert_eq!(ages.map(|age| choose(servers, 0, age)), [None, None, Some(2), None]);
+    }
+
+    #[test]
+    fn a_server_stays_hot_while_its_host_is_away() {
+        let servers = &mut HotServers::default();
+        servers.note(at(0), 2, hot("stock", Some(50), None));
+        assert_eq!(choose(servers, 0, None), Some(2));
+        servers.note_away(at(1), &Placement::new(vec![Vec::new(); 4]), 2);
+        assert_eq!([5, 6].map(|it| choose(servers, it, None)), [Some(2), None]);
     }
 
     #[test]

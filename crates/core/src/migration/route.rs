@@ -6,7 +6,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Reason, TxnId,
+    Abort, Reason, TxnId,
     local::{Cancel, Commit, Finished, Notice, Request, RequestFrame},
     peer::{Forwarded, OwnerNotice, OwnerRequest, RemoteOwner},
 };
@@ -38,8 +38,10 @@ pub(super) struct Route {
 /// What a message from the birth host has shown.
 pub(super) enum Taken {
     Fine,
-    /// It has refused a request to begin, and not for its load.
-    TakesNoWork,
+    /// It has refused a request to begin, but takes calls.
+    Draining,
+    /// It has refused one, and would refuse calls too.
+    Closed,
     /// The channel is over.
     Last,
 }
@@ -104,7 +106,8 @@ impl Route {
             (Some(Asked::Begin), Notice::Finished(Finished { abort: Some(abort), .. }))
                 if abort.reason() == Reason::Failure =>
             {
-                taken = Taken::TakesNoWork;
+                let is_draining = *abort == Abort::draining(self.channel.peer);
+                taken = if is_draining { Taken::Draining } else { Taken::Closed };
             }
             (Some(Asked::Commit(txn)), Notice::Refused(_)) => _ = self.owned.insert((session, txn)),
             (Some(_), _) | (None, Notice::PlanReport(_)) => {}

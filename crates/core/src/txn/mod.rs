@@ -370,7 +370,7 @@ impl Manager {
         } else if !self.table.has_opened() || needs == Intake::All && cx.log.is_reopening() {
             Abort::lost(host, format!("host {host} is about to open"))
         } else if self.intake < needs {
-            Abort::lost(host, format!("host {host} is draining"))
+            Abort::draining(host)
         } else if health == LogHealth::Full {
             Abort::new(Reason::Overload, format!("the disk of host {host} is full"))
         } else if health == LogHealth::Hanging {

@@ -193,6 +193,21 @@ fn a_remote_plan_is_told_which_call_has_vetoed_it() {
 }
 
 #[test]
+fn a_retry_waits_for_its_birth_host_and_a_first_try_does_not() {
+    let (mut stage, owner, _) = start();
+    stage.lose(|from, to, _| (from, to) == (EDGE, BIRTH));
+    stage.input(EDGE, Input::LinkLost(BIRTH));
+    stage.ask(owner, request());
+    assert_eq!(stage.finished(owner), Err(Reason::Failure));
+    stage.ask(owner, Begin { age: Some(7), ..request() });
+    stage.pass_ms(300);
+    assert_eq!(stage.next(owner), None);
+    stage.heal();
+    stage.pass_ms(600);
+    assert_eq!(hears!(stage, owner, Begun).age, 7);
+}
+
+#[test]
 fn a_request_that_comes_twice_is_made_once() {
     let (mut stage, owner, [_, store], txn) = at_work();
     stage.lose(|_, _, message| is_for_root(message));
