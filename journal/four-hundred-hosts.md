@@ -137,7 +137,7 @@ A transaction that gives up on a lost host is declared dead. That is news, which
 In the first jam, merging, copying and decoding news took 26 to 41% of the daemon's samples on four machines, and under 1% in a calm run. Slow loops got more hosts deposed, which made more deaths.
 In the second jam the slow machine had recovered by second 21, and the fleet had not when the next stalled, in second 31. Every jam with cool keys began with one or two machines that lost over half of their CPU, or whose fsyncs took 18 ms or more, or with the cut.
 
-`sim-load` shows the deaths, but charges nothing for bytes, so it does not jam.
+`sim-load` shows the deaths, but charges nothing for bytes, so it does not jam. [A cure](bugs/news-storm-jams-a-wide-fleet.md) came after these runs, and has not been tried on many machines.
 
 ### 2. The standard mix has a hot key on every host
 At 60,000 a second it has 380 keys that are used over 35 times a second, and 980 over 20 times. One transaction in ten uses two of the latter. On twelve hosts there are a handful, and the mix held there with the setting in two runs of four.
