@@ -798,6 +798,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H20 | [A Python `Host` that nobody held kept its connection for ever](python-host-leaks-connection.md) | fixed |
 | H18 | [A large transaction could never commit in the Python store](python-large-transaction.md) | fixed |
 |  | [Half of a streamed body's work commits behind middleware that is inside `Join`](python-middleware-hides-an-error.md) | fixed |
+|  | [In Python, a plan that had moved to another birth host could be given another plan's replies](python-plan-gets-anothers-replies.md) | fixed |
 |  | [The Python package hung, or gave a false reason, under gevent, after a fork and on a second event loop](python-runtimes.md) | fixed |
 |  | [A Python handler that was slow to stop left a trace of its aborted transaction](python-slow-handler-outlives-end.md) | fixed |
 | W11 | [A Python request ran on after its abort, and left a trace](python-steps-after-end.md) | fixed |

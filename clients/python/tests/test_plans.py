@@ -93,3 +93,27 @@ def test_a_call_in_neither_form_is_not_added():
     for arguments in [(1, "stock"), ("stock", "stock", "take tea"), (1, b"stock", "take tea")]:
         with pytest.raises(TypeError, match="takes"):
             Plan().call(*arguments)
+
+
+@pytest.mark.anyio
+async def test_plans_whose_ids_differ_only_in_their_birth_hosts_get_their_own_replies():
+    told = asyncio.Queue()
+
+    async def client(path):
+        async with AsyncHost(path) as host:
+            runs = [host.run_plan(Plan().call(1, "stock", "take tea")) for _ in range(2)]
+            told.put_nowait(await asyncio.gather(*runs, return_exceptions=True))
+
+    async with daemon_for(client) as daemon:
+        ids = [txn_pb2.TxnId(birth=birth, term=1, sequence=1) for birth in (0, 1)]
+        begins = [await daemon.hears("begin") for _ in ids]
+        for begin, plan in zip(begins, ids, strict=True):
+            daemon.tell(begun=local.Begun(tag=begin.tag, txn=plan, age=1, is_plan_proved=True))
+        commits = [await daemon.hears("commit") for _ in ids]
+        for plan in ids:
+            daemon.tell(plan_report=local.PlanReport(txn=plan, replies=[b"%d" % plan.birth]))
+        for commit in commits:
+            daemon.tell(finished=local.Finished(tag=commit.tag, outcome=txn_pb2.OUTCOME_COMMITTED))
+        first, second = await told.get()
+        assert (first.replies, second.replies) == ([b"0"], [b"1"])
+        assert [first.id.birth, second.id.birth] == [0, 1]

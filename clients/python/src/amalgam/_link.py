@@ -21,6 +21,7 @@ from typing import Any, Self, cast
 from google.protobuf.message import Message
 
 from ._errors import Disconnected, Error, Refused
+from ._id import TxnId, id_from_wire
 from ._lineage import trace
 from ._runtime import running_loop, this_process
 from ._wire import local_pb2 as local
@@ -115,8 +116,8 @@ class Link(asyncio.Protocol):
         self._tags = itertools.count(1)
         # Welcome has no tag, and is filed under 0.
         self._questions: dict[int, asyncio.Future[Any]] = {0: self.loop.create_future()}
-        #: For each plan that has asked to commit, by its term and sequence: its report, once here.
-        self.reports: dict[tuple[int, int], local.PlanReport | None] = {}
+        #: For each plan that has asked to commit, by its id: its report, once here.
+        self.reports: dict[TxnId, local.PlanReport | None] = {}
         #: Takes the notices that answer no question.
         self.on_notice: Callable[[Any], None] = lambda _: None
         #: Takes what is read from the socket. A store puts itself in front of `take_frames`.
@@ -266,7 +267,7 @@ class Link(asyncio.Protocol):
                 # Its End may be the very next notice, so the server cannot hear a turn later.
                 self.on_notice(notice)
         elif isinstance(notice, local.PlanReport):
-            if (plan := (notice.txn.term, notice.txn.sequence)) in self.reports:
+            if (plan := id_from_wire(notice.txn)) in self.reports:
                 self.reports[plan] = notice
         elif isinstance(notice, local.Refused):
             # Requests that were under way may have taken effect, so they must not read as refused.

@@ -425,7 +425,7 @@ class AsyncHost:
 
 
 async def _commit_plan(tx: AsyncTransaction, calls: int, once: Once | None) -> Committed:
-    reports, plan = tx._link.reports, (tx._txn.term, tx._txn.sequence)
+    reports, plan = tx._link.reports, tx._txn
     reports[plan] = None
     try:
         await tx._finish()
