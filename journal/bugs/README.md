@@ -40,6 +40,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
+|  | [A client of two hosts can keep all transactions from beginning on any third](remote-owners-fill-a-birth-host.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
 |  | [A host whose own link and disk are slow can refuse most of its owners](slow-link-holds-back-its-owners.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
