@@ -530,6 +530,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Three restored disks lost a commit on machines that had stayed up, if those had run on empty disks in between](marker-forgot-the-lost-log.md) | fixed |
 |  | [Middleware inside Python's `Join` that answers an endpoint's error with a success commits half of its work](middleware-swallows-an-error.md) | fixed |
 |  | [While any migration is open in the PostgreSQL proxy, a new asyncpg connection cannot read an unrelated table that has an enum.](migration-blocks-asyncpg-on-other-tables.md) | fixed |
+|  | [With a very short retention of outcomes, milestones piled up before a slow log, and delayed decisions](milestones-pile-up-before-a-slow-log.md) | fixed |
 |  | [A paste that starts with a mistyped `begin` runs each call alone](mistyped-begin-commits-half-a-paste.md) | fixed |
 | W10 | [An owner was shown a mix after a server that had offered its vote lost a lock and quit](mix-after-quit.md) | fixed |
 |  | [A host with `machines_are_never_set_back` aborted calls of hosts without it](mixed-settings-aborted-overtaken-calls.md) | fixed |

@@ -203,6 +203,11 @@ impl TxnLog<'_> {
         self.replicas.settled_batches()
     }
 
+    /// The batch that holds the last record.
+    pub fn last_batch(&self) -> u64 {
+        self.replicas.last_batch()
+    }
+
     /// Drawn at random by this run of the host.
     pub fn run(&self) -> u64 {
         self.replicas.run()

@@ -1,4 +1,6 @@
-//! A server writes records of its own faster than the disks take them.
+//! A server, or the host itself, writes records of its own faster than the disks take them.
+
+use std::time::Duration;
 
 use amalgam_wire::{
     Outcome, TxnId, Vote,
@@ -80,4 +82,21 @@ fn tiny_records_bring_on_a_checkpoint_by_their_number() {
         });
         assert_eq!(written, Some((kept_bytes + 1000) / (64 + 4) + 1));
     }
+}
+
+#[test]
+fn milestones_do_not_pile_up_before_a_slow_log() {
+    let mut stage = Stage::with(4, |config| {
+        (config.segment_bytes, config.outcome_retention) = (4 << 10, Duration::from_millis(200));
+    });
+    let (owner, store) = (stage.owner(0), stage.server(0, "store"));
+    stage.warm_up(owner, &[store]);
+    let txn = stage.transact(owner, &[store]);
+    stage.hang_disks(0..4);
+    stage.pass_ms(20_000);
+    let waiting = stage.host(0).replicas().backlog_bytes();
+    assert!(waiting < 4 << 10, "the next decision would wait behind {waiting} bytes");
+    stage.resume_disks();
+    stage.pass_ms(5000);
+    assert_eq!(stage.outcome(0, txn), Outcome::Forgotten);
 }

@@ -21,7 +21,7 @@
 //! were born before every host had heard of the removal.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -40,6 +40,8 @@ use crate::{
 
 /// Milestones in one period of retention.
 const MILESTONES: u32 = 8;
+/// So many may wait for a slow log. Every decision waits behind them, and to leave one out only puts the forgetting off.
+const UNSETTLED_MILESTONES_MAX: usize = 64;
 /// Hosts are asked a few at a time, since each may need a new link.
 const CANVASS_HOSTS: u32 = 8;
 const CANVASS_INTERVAL: Duration = Duration::from_millis(100);
@@ -47,6 +49,8 @@ const CANVASS_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct Forgetter {
     milestone_at: Option<Time>,
+    /// The batches of the milestones that may not be in the ledger yet.
+    unsettled: VecDeque<u64>,
     /// When this run first opened, and the running time that its log had added up by then.
     opened_at: Time,
     earlier_running: Duration,
@@ -125,7 +129,7 @@ impl Forgetter {
     pub fn flush(&mut self, cx: &mut TxnContext, table: &Table) {
         if self.milestone_at.is_some_and(|at| at <= cx.now) {
             self.milestone_at = Some(cx.now + cx.config.outcome_retention / MILESTONES);
-            write_milestone(cx, table, self.running(cx.now));
+            self.write_milestone(cx, table);
             self.end_exceptions(cx);
             self.start_canvasses(cx, table);
         }
@@ -138,6 +142,23 @@ impl Forgetter {
                 canvass.next_host = host + 1;
                 cx.send(host, MayForget { below: canvass.below, estate });
             }
+        }
+    }
+
+    fn write_milestone(&mut self, cx: &mut TxnContext, table: &Table) {
+        self.unsettled.retain(|&batch| batch > cx.log.settled_batches());
+        if self.unsettled.len() >= UNSETTLED_MILESTONES_MAX {
+            return;
+        }
+        let (below, running) = (table.oldest_unfinished(), self.running(cx.now));
+        // An idle host repeats its last milestone until that is old, or a restart would lose the time.
+        let first = milestones(cx).iter().find(|it| it.below == below);
+        let is_aging =
+            first.is_some_and(|it| running < running_at(it) + cx.config.outcome_retention);
+        if is_aging || cx.log.ledger().decisions().last_mark() < below {
+            let running_us = Some(running.as_micros().try_into().unwrap_or(u64::MAX));
+            cx.log.append(Milestone { below, at_us: cx.now.0, running_us });
+            self.unsettled.push_back(cx.log.last_batch());
         }
     }
 
@@ -273,17 +294,6 @@ fn exceptions(cx: &TxnContext, table: &Table, so_far: Forget) -> Unforgotten {
 
 fn is_removed(map: &Placement, host: HostId) -> bool {
     map.state(host) == Some(State::Removed)
-}
-
-fn write_milestone(cx: &mut TxnContext, table: &Table, running: Duration) {
-    let below = table.oldest_unfinished();
-    // An idle host repeats its last milestone until that is old, or a restart would lose the time.
-    let first = milestones(cx).iter().find(|it| it.below == below);
-    let is_aging = first.is_some_and(|it| running < running_at(it) + cx.config.outcome_retention);
-    if is_aging || cx.log.ledger().decisions().last_mark() < below {
-        let running_us = Some(running.as_micros().try_into().unwrap_or(u64::MAX));
-        cx.log.append(Milestone { below, at_us: cx.now.0, running_us });
-    }
 }
 
 /// A milestone of an earlier version has no running time, and ages from the upgrade on.
