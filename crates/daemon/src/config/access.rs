@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use amalgam_core::rights::{Callers, Users};
-use nix::{
-    errno::Errno,
-    unistd::{Group, User},
-};
+use nix::{errno::Errno, unistd::User};
 use serde::{Deserialize, Deserializer, de};
+
+use super::group::{Group, Member};
 
 /// What the kernel says of the process at the other end of a connection.
 #[derive(Clone, Debug)]
@@ -83,17 +82,31 @@ fn without_wildcard<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Remote>, D
     }
 }
 
-impl Remote {
-    fn users(&self) -> Users {
-        match self {
-            Self::Users(users) => users.clone(),
-            Self::Group(Who::Group(_, members)) => {
-                Users::Group(members.values().cloned().collect())
-            }
-            Self::Group(_) => Users::Group(Vec::new()),
-        }
+impl Calls {
+    fn resolve(&self) -> Callers {
+        let groups = self.callers.iter().filter_map(Remote::group);
+        let writers = Vec::from_iter(groups.flat_map(Who::members));
+        let names = |who: &Who, may_write: bool| {
+            // A group of readers may have members that are not known. None may write by way of another group.
+            let restrained = writers.iter().copied().filter(|it| match who {
+                _ if may_write => false,
+                Who::Group(group) => group.has(it),
+                Who::Unanswered(..) => true,
+                Who::User(..) | Who::Unknown(_) => false,
+            });
+            who.members().chain(restrained).map(|it| it.name.clone()).collect()
+        };
+        let callers = self.callers.iter().map(|it| (it, true));
+        let entries = callers.chain(self.readers.iter().map(|it| (it, false)));
+        let entries = entries.map(|(remote, may_write)| match remote {
+            Remote::Users(users) => (users.clone(), may_write),
+            Remote::Group(who) => (Users::Group(names(who, may_write)), may_write),
+        });
+        Callers { entries: entries.collect() }
     }
+}
 
+impl Remote {
     fn group(&self) -> Option<&Who> {
         if let Self::Group(who) = self { Some(who) } else { None }
     }
@@ -105,11 +118,10 @@ impl Remote {
 enum Who {
     /// With its name, if it was given by that.
     User(u32, Option<String>),
-    /// With the names of its members, if it was given by name.
-    Group(u32, BTreeMap<u32, String>),
+    Group(Group),
     /// Matches nobody. A user who was deleted must not keep the daemon from starting.
     Unknown(String),
-    /// The same, until the user directory answers.
+    /// It gives no right until the user directory answers. Among readers, it may be anybody.
     Unanswered(String, Errno),
 }
 
@@ -128,6 +140,11 @@ impl Who {
             Err(errno) => Self::Unanswered(text, errno),
         }
     }
+
+    fn members(&self) -> impl Iterator<Item = &Member> {
+        let group = if let Self::Group(group) = self { Some(group) } else { None };
+        group.into_iter().flat_map(|it| it.known.values())
+    }
 }
 
 fn look_up(text: &str) -> nix::Result<Option<Who>> {
@@ -137,33 +154,16 @@ fn look_up(text: &str) -> nix::Result<Option<Who>> {
         (false, Err(_)) => {
             User::from_name(name)?.map(|it| Who::User(it.uid.as_raw(), Some(it.name)))
         }
-        (true, Ok(gid)) => Some(Who::Group(gid, BTreeMap::new())),
-        (true, Err(_)) => match Group::from_name(name)? {
-            Some(group) => Some(Who::Group(group.gid.as_raw(), members(group)?)),
-            None => None,
-        },
+        (true, Ok(gid)) => Some(Who::Group(Group::numbered(gid))),
+        (true, Err(_)) => Group::look_up(name)?.map(Who::Group),
     })
-}
-
-/// A user's own group does not list that user, and has the same name.
-fn members(group: Group) -> nix::Result<BTreeMap<u32, String>> {
-    /// Each takes a look-up.
-    const MEMBERS_MAX: usize = 256;
-    let mut members = BTreeMap::new();
-    for name in [group.name].into_iter().chain(group.mem).take(MEMBERS_MAX) {
-        match User::from_name(&name) {
-            Err(Errno::ENOENT | Errno::ESRCH) => {}
-            user => members.extend(user?.map(|it| (it.uid.as_raw(), name))),
-        }
-    }
-    Ok(members)
 }
 
 impl Identity {
     fn is_among(&self, list: &[Who]) -> bool {
         list.iter().any(|who| match who {
             Who::User(uid, _) => *uid == self.uid,
-            Who::Group(gid, _) => self.groups.contains(gid),
+            Who::Group(group) => self.groups.contains(&group.gid),
             Who::Unknown(_) | Who::Unanswered(..) => false,
         })
     }
@@ -186,7 +186,7 @@ impl Access {
             transact: identity.is_trusted
                 || serves
                 || identity.is_among(&self.clients)
-                || self.is_reader(identity),
+                || identity.is_among(&self.readers),
             inspect: administer || identity.is_among(&self.inspectors),
             administer,
             follow: identity.is_trusted || serves && identity.is_among(&self.successors),
@@ -194,18 +194,13 @@ impl Access {
     }
 
     pub fn is_reader(&self, identity: &Identity) -> bool {
-        identity.is_among(&self.readers)
+        let is_unsure = self.readers.iter().any(|it| matches!(it, Who::Unanswered(..)));
+        identity.is_among(&self.readers) || is_unsure && !identity.is_trusted
     }
 
     /// Who may call each server that is not open to all.
     pub fn callers(&self) -> BTreeMap<String, Callers> {
-        let callers = |Calls { callers, readers }: &Calls| {
-            let callers = callers.iter().map(|it| (it.users(), true));
-            Callers {
-                entries: callers.chain(readers.iter().map(|it| (it.users(), false))).collect(),
-            }
-        };
-        self.calls.iter().map(|(name, calls)| (name.clone(), callers(calls))).collect()
+        self.calls.iter().map(|(name, calls)| (name.clone(), calls.resolve())).collect()
     }
 
     /// A listed name is closed even to the trusted, so that a service run as root by mistake fails.
@@ -221,7 +216,7 @@ impl Access {
         let lists = self.services.values().chain([&self.clients, &self.readers]);
         lists.flatten().find_map(|who| match who {
             Who::User(uid, name) if *uid == identity.uid => name.as_deref(),
-            Who::Group(_, members) => members.get(&identity.uid).map(String::as_str),
+            Who::Group(group) => group.known.get(&identity.uid).map(|it| it.name.as_str()),
             _ => None,
         })
     }
@@ -265,5 +260,47 @@ mod tests {
             assert_eq!(access.check_lookups().is_ok(), is_unknown);
             assert_eq!(access.unknown() == ["web"], is_unknown);
         }
+    }
+
+    /// `intern` and `clerk` are local, and have the primary groups 20 and 10. `remote` is like `intern`, but not local.
+    fn group(name: &str, gid: u32, listed: &[&str]) -> Remote {
+        let users = [("intern", 20), ("clerk", 10), ("remote", 20), ("temp", 99), ("staff", 99)];
+        let ids = |name: &str| {
+            Ok(users.iter().zip(0..).find(|it| it.0.0 == name).map(|it| (it.1, it.0.1)))
+        };
+        let listed = Vec::from_iter(listed.iter().map(|it| it.to_string()));
+        let passwd = "intern:x:0:20::/:\nclerk:x:1:10::/:\n";
+        Remote::Group(Who::Group(Group::of((name, gid, &listed), passwd, ids).unwrap()))
+    }
+
+    fn may_write(readers: Vec<Remote>, user: &str) -> Option<bool> {
+        let callers = vec![group("staff", 10, &["intern", "remote", "temp"])];
+        let who = amalgam_wire::Identity { user: user.into(), ..Default::default() };
+        Calls { callers, readers }.resolve().may_write(&who)
+    }
+
+    #[test]
+    fn a_member_of_a_group_of_readers_does_not_write_by_way_of_another_group() {
+        let temps = [&["somebody"; 300][..], &["temp"]].concat();
+        let readers = vec![group("interns", 20, &[]), group("temps", 30, &temps)];
+        for user in ["intern", "remote", "temp"] {
+            assert_eq!(may_write(vec![], user), Some(true), "{user}");
+            assert_eq!(may_write(readers.clone(), user), Some(false), "{user}");
+        }
+        assert_eq!(may_write(readers.clone(), "clerk"), Some(true), "by its primary group");
+        assert_eq!(may_write(readers, "staff"), None, "it only has the group's name");
+    }
+
+    #[test]
+    fn nobody_who_may_be_a_reader_writes_while_the_user_directory_fails() {
+        let unanswered = Who::after(Err(Errno::EIO), "@audit".into());
+        assert_eq!(may_write(vec![Remote::Group(unanswered.clone())], "clerk"), Some(false));
+
+        let clients = vec![Who::Group(Group::numbered(10))];
+        let access = Access { clients, readers: vec![unanswered], ..Access::default() };
+        let client = Identity { pid: 1, uid: 7, groups: vec![10], is_trusted: false };
+        assert!(access.rights(&client).transact && access.is_reader(&client));
+        assert!(!access.is_reader(&Identity { is_trusted: true, ..client.clone() }));
+        assert_eq!(access.rights(&Identity { groups: vec![], ..client }), Rights::default());
     }
 }

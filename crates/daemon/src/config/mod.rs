@@ -9,6 +9,7 @@ mod cluster;
 mod decrees;
 #[cfg(test)]
 mod fuzz;
+mod group;
 mod limits;
 mod protocol;
 mod rollbacks;

@@ -30,7 +30,7 @@ pub(super) struct Reloader {
 impl Reloader {
     pub fn new(config: &HostConfig) -> Self {
         let retry_at = config.access.check_lookups().err().map(|error| {
-            tracing::warn!("{error}; it has no rights until that succeeds");
+            tracing::warn!("{error}; until that succeeds it has no rights, and if it is among readers, all who might be it only read");
             Time(0)
         });
         Self {
