@@ -816,6 +816,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [On PostgreSQL 15, a `READ ONLY` block through the proxy now deletes a large object and commits.](read-only-block-deletes-a-large-object.md) | fixed |
 |  | [`fleet readdress` took names that the hosts could not look up](readdress-cuts-hosts-off-later.md) | fixed |
 |  | [The commands called a reader aborted whose owner had been told that it committed](reader-is-committed-then-aborted.md) | fixed |
+|  | [A read-only call could set a sequence, if its statement reset the read-only mode](reader-set-a-sequence.md) | fixed |
 |  | [A member of a group of readers could write, if it was also in a group of callers](reader-wrote-through-another-group.md) | fixed |
 |  | [A reboot started a superseded copy of a host again](reboot-starts-a-superseded-copy.md) | fixed |
 |  | [After a whole fleet has rebooted, each host links to every other before it opens](rebooted-fleet-links-all-hosts.md) | fixed |

@@ -95,6 +95,15 @@ impl Query<'_> {
         verbs.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
     }
 
+    /// Whether it shows something that PostgreSQL lets a read-only transaction do. Before version 16 that includes
+    /// a reset of the mode itself, after which the same statement can set a sequence for good.
+    pub fn escapes_read_only(self) -> bool {
+        let may_reset = || self.begins_with(&["do"]) || self.mentions("set_config");
+        self.begins_with(&["notify"])
+            || self.mentions("pg_notify")
+            || self.mentions("transaction_read_only") && may_reset()
+    }
+
     pub fn is_about_savepoint(self) -> bool {
         self.begins_with(&SAVEPOINTS)
     }

@@ -130,8 +130,7 @@ impl Sql {
                 self.veto("a statement may have 65,535 parameters at most. Pass arrays instead")
             );
         }
-        // PostgreSQL lets a read-only transaction do these.
-        if self.is_read_only() && (query.begins_with(&["notify"]) || query.mentions("pg_notify")) {
+        if self.is_read_only() && query.escapes_read_only() {
             return Err(self.part.fail(amalgam::write_by_reader()).into());
         }
         if self.is_late() {

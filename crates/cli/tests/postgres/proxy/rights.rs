@@ -27,6 +27,9 @@ async fn a_reader_changes_nothing_by_any_statement() {
         "CREATE TABLE more (n int)",
         "TRUNCATE cells",
         "DO $$BEGIN RESET transaction_read_only; UPDATE cells SET n = 5; END$$",
+        "DO $$BEGIN EXECUTE 'RESET transaction_' || 'read_only'; UPDATE cells SET n = 5; END$$",
+        "DO $$BEGIN RESET transaction_read_only; PERFORM setval('numbers', 70); END$$",
+        "SELECT set_config('transaction_read_only', NULL, true), nextval('numbers')",
         "NOTIFY invoices",
     ] {
         for way in ["", "unlocked ", "ignoring "] {
