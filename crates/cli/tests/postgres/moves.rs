@@ -120,7 +120,8 @@ async fn a_successor_that_left_a_mark_under_the_last_version_needs_no_word() {
 
 #[tokio::test]
 async fn a_move_to_another_cluster_waits_until_the_former_service_has_released_the_database() {
-    let (mut old, new) = tokio::join!(Fleet::start(2), Fleet::start(2));
+    // One after the other, since a start blocks this thread, and the other's `connect` would time out meanwhile.
+    let (mut old, new) = (Fleet::start(2).await, Fleet::start(2).await);
     bump_both(&old).await;
     old.settle().await;
     old.stop_service(1).await;
