@@ -62,6 +62,36 @@ fn a_crowded_try_holds_back_only_its_own_users_tries_that_cannot_yield() {
     assert_eq!(cases.map(|(user, it)| begins(&mut admission, user, it)), [false, true, true]);
 }
 
+#[test]
+fn a_try_that_can_yield_is_wary_while_locks_refuse_over_a_twentieth_of_fresh_work() {
+    let (in_line, deadlock) = (Abort::in_line(), Abort::new(Reason::Deadlock, ""));
+    // So many commits and aborts, of tries that began so many ms ago, and then so many ms of quiet.
+    for (commits, aborts, abort, age_ms, quiet_ms, is_jam) in [
+        (0, 8, &in_line, 0, 0, false),
+        (0, 9, &in_line, 0, 0, true),
+        (400, 19, &in_line, 0, 0, false),
+        (400, 21, &in_line, 0, 0, true),
+        (0, 100, &deadlock, 0, 0, false),
+        (0, 100, &in_line, 10_000, 0, false),
+        (0, 100, &in_line, 0, 1000, true),
+        (0, 100, &in_line, 0, 4000, false),
+    ] {
+        let mut host = WideHost::calm();
+        host.begun(80, CALM, Some(1));
+        host.admission.backlog = Backlog::default();
+        let (txn, age) = (TxnId::none_at(0), host.now.0 - age_ms * 1000);
+        (0..commits).for_each(|_| host.admission.handle_ended(host.now, txn, age, None));
+        (0..aborts).for_each(|_| host.admission.handle_ended(host.now, txn, age, Some(abort)));
+        (0..quiet_ms / 10).for_each(|_| _ = host.step(CALM, Some(1), None));
+        let marks = [Some(true), Some(false), None].map(|it| host.marks_of_a_try(it));
+        assert_eq!(
+            marks.map(|it| it.contains(Marks::WARY)),
+            [is_jam, false, false],
+            "{commits} commits, and {aborts} of {abort:?} at {age_ms} ms, {quiet_ms} ms ago"
+        );
+    }
+}
+
 const CALM: Answers = Answers { all: 20, late: 0, late_peers: 0 };
 const FULL: Answers = Answers { all: 20, late: 10, late_peers: 20 };
 
@@ -79,6 +109,14 @@ impl WideHost {
             Self { admission: Admission::new(1), now: Time(0), running: VecDeque::new() };
         host.begun(40, CALM, Some(1));
         host
+    }
+
+    fn marks_of_a_try(&mut self, can_yield: Option<bool>) -> Marks {
+        let (session, since) = (SessionId(1), self.now);
+        let begin = Begin { timeout_ms: 10_000, can_yield, ..Begin::default() };
+        let request = Request { session, begin, since, lost_host: None, line: Line::None };
+        self.admission.queue.push(since, request);
+        self.admission.poll(since, |_| false).expect("the host has room").marks
     }
 
     fn step(
