@@ -137,13 +137,29 @@ impl Store {
             Step::Wait(hurdle) => Err(Setback::Wait(hurdle)),
             Step::Aborted(abort) => {
                 if abort.reason() == Reason::Overload {
-                    let (Operation::Read(key, _) | Operation::Write(key, _)) = &operation;
-                    let (waits, is_wary) = (self.machine.locks().waits(), self.wary.contains(&txn));
-                    cx.truth.turn_away((txn, is_wary), cx.process, key, &waits);
+                    let (key, mode) = match &operation {
+                        Operation::Read(key, mode) => (key, *mode),
+                        Operation::Write(key, _) => (key, Mode::Exclusive),
+                    };
+                    let is_wary = self.wary.contains(&txn) && self.is_held_against(txn, key, mode);
+                    cx.truth.turn_away(
+                        txn,
+                        cx.process,
+                        key,
+                        &self.machine.locks().waits(),
+                        is_wary,
+                    );
                 }
                 Err(Setback::Aborted(abort))
             }
         }
+    }
+
+    /// Whether another transaction holds the lock, in a mode that this one cannot share.
+    fn is_held_against(&self, txn: TxnId, key: &[u8], mode: Mode) -> bool {
+        let others = self.machine.transactions().filter(|&it| it != txn);
+        let mut held = others.filter_map(|it| self.machine.locks().held_by(it, key));
+        held.any(|held| held != mode || mode == Mode::Exclusive)
     }
 
     pub fn answer(&mut self, invoke: &Invoke, cx: &Context) -> Result<Bytes, Stop> {

@@ -77,28 +77,26 @@ impl Truth {
         self.waits.standing.insert(process, edges.map(|(edge, _)| (edge.clone(), since)).collect());
     }
 
-    /// A lock table that has these waits turns a request away. Others must be waiting for that lock, unless the try
-    /// is wary. And unless the owner has tries to spare, it must be a busy one.
+    /// A lock table that has these waits turns a request away. Others must be waiting for that lock, and unless the
+    /// owner has tries to spare, it must be a busy one. Only a wary try of such an owner may also be turned away from
+    /// an empty queue, and only if it would have to wait for a holder.
     pub fn turn_away(
         &self,
-        (txn, is_wary): (TxnId, bool),
+        txn: TxnId,
         process: ProcessId,
         key: &Bytes,
         waits: &[Blocked],
+        is_wary_of_holder: bool,
     ) {
+        let can_yield = self.attempts[&self.founder(txn)].can_yield || self.has_two_lives(txn);
         let has_queue = waits.iter().any(|wait| wait.key == key && wait.waiter != txn);
-        require!(
-            self,
-            has_queue || is_wary,
-            Reasons,
-            "{txn} was turned away from a lock without a queue"
-        );
+        let would_wait = has_queue || can_yield && is_wary_of_holder;
+        require!(self, would_wait, Reasons, "{txn} was turned away from a lock without a queue");
         let moved_at = self.waits.moved_at.get(&(process, key.clone()));
         let edges = self.waits.standing.get(&process).into_iter().flatten();
         let queued_at = edges.filter(|(edge, _)| edge.key == key).map(|(_, &(_, at))| at).min();
         let is_busy =
             moved_at.is_some_and(|&at| queued_at.unwrap_or(self.now).since(at) <= BUSY_MAX);
-        let can_yield = self.attempts[&self.founder(txn)].can_yield || self.has_two_lives(txn);
         require!(self, can_yield || is_busy, Reasons, "{txn} was turned away from a convoy");
     }
 
