@@ -12,7 +12,7 @@ Bound the *time* in which a lock gathers waiters, and not only their number. A h
 A waiter now draws only those who come within 50 ms, however long the stall lasts. Nobody who already waits is aborted, so a cycle still ends as a deadlock.
 
 It applies only to *wary* tries: those of a host that has lately had a twentieth of its fresh work turned away. On a calm fleet a transaction still waits behind a slow holder.
-Overlapping slow readers could keep a lock stuck for ever. So the oldest in line may join an empty queue when it asks again by itself, after 2.5 s.
+Overlapping slow readers could keep a lock stuck for ever. So the oldest in line may join an empty queue when it asks again by itself, after 2.5 s. [It may have given up](bugs/slow-readers-starve-wary-writers.md), so a line that has stood still for as long invites again.
 
 ## What it gains by itself
 Single runs of `amalgam sim-load --services 10 --round-trip-ms 2.3 --tail-ms 8 --cpu-us 30 --never-rolled-back --drain 0`, on one build with a switch. They are from before the exception for the oldest.
@@ -32,5 +32,5 @@ Its price is more refusals where stalls are short. With 48 hosts of which six lo
 ## Wrong guesses
 - That a small fleet would show the gain. At 24 to 60 hosts a first form of the rule changed commits by under 3%, and we nearly dropped it.
 - That a shorter time is safer. With 25 ms and round trips of 4 ms, a healthy fleet of 24 had 44% more refusals. The 50 ms are a constant, so with round trips of tens of milliseconds a wary try hardly ever queues.
-- That the rule could spare empty queues, as the simulator's judge of refusals demanded. In a model of the locks alone that gained nothing. The judge now allows such a refusal for a wary try only.
+- That the rule could spare empty queues, as the simulator's judge of refusals demanded. In a model of the locks alone that gained nothing. The judge now allows such a refusal only for a wary try whose owner can yield, at a lock that another holds against it.
 - That the server must know whether the holder itself waits. In that model, perfect knowledge served 3% more of the hottest keys' demand.

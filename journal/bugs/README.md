@@ -1010,6 +1010,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A slow guardian of an added host refused the operator's word](slow-guardian-refused-the-word.md) | fixed |
 | H21 | [A deadlock through a host whose answers are over 700 ms later than the others' could stand for over 3 s](slow-hosts-delay-their-cycles.md) | fixed |
 |  | [Python tasks that race, and take over a second between their calls, are vetoed even under `transact`](slow-parts-race-again-in-the-retry.md) | fixed |
+|  | [In a jam, slow readers kept all writers from a lock whose oldest in line had given up](slow-readers-starve-wary-writers.md) | fixed |
 |  | [A veto was reported as a failure when cancelled calls took over 50 ms to return](slow-returns-hid-a-veto.md) | fixed |
 | H21 | [A cycle with a root on a host that was 800 ms slower than the rest was never broken](slow-roots-answered-in-vain.md) | fixed |
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](slow-servers-delay-their-cycle.md) | fixed |

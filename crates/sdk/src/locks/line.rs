@@ -29,6 +29,9 @@ const BACKLOG_ONE_IN: usize = 4;
 const OVERDUE_US: u64 = 15_000_000;
 /// An invited retry is expected for this long. Its owner may have given up, or it may not want this key again.
 const LAPSE: Duration = Duration::from_millis(100);
+/// Overlapping slow readers keep a lock stuck for ever, and the oldest in line may have given up. So a line that
+/// has stood still for this long invites to an empty queue in spite of them. By then its oldest would ask by itself.
+const STANDSTILL_MAX: Duration = Duration::from_millis(2500);
 /// At most so many more are on their way than the queue has room for.
 const AHEAD_MAX: usize = 64;
 /// At most so many readers come with one that is invited. Their turn lasts until the slowest has ended.
@@ -52,6 +55,8 @@ pub(super) struct Lines {
 struct Line {
     /// When it formed, by this server's clock.
     since: Duration,
+    /// When it formed, or when one of its own was last let in.
+    moved_at: Duration,
     /// With the try that was turned away.
     waiting: BTreeMap<Who, TxnId>,
     /// Those of them that want to read.
@@ -116,7 +121,7 @@ impl Lines {
         if self.places >= PLACES_MAX {
             return false;
         }
-        let new = || Line { since: now, ..Line::default() };
+        let new = || Line { since: now, moved_at: now, ..Line::default() };
         let line = self.lines.entry(key.clone()).or_insert_with(new);
         let who = (rank.age, txn.birth);
         line.invited.retain(|it| it.1 != who);
@@ -133,10 +138,15 @@ impl Lines {
     }
 
     /// A try has been let in, and needs its place or its invitation no longer.
-    pub fn leave(&mut self, key: &Bytes, txn: TxnId, age: u64) {
+    pub fn leave(&mut self, now: Duration, key: &Bytes, txn: TxnId, age: u64) {
         if let Some(line) = self.lines.get_mut(key) {
-            line.invited.retain(|it| it.1 != (age, txn.birth));
-            self.places -= usize::from(line.remove((age, txn.birth)).is_some());
+            let (who, expected) = ((age, txn.birth), line.invited.len());
+            line.invited.retain(|it| it.1 != who);
+            let had_place = line.remove(who).is_some();
+            self.places -= usize::from(had_place);
+            if had_place || line.invited.len() < expected {
+                line.moved_at = now;
+            }
             line.passed += 1;
         }
         self.note_change(key);
@@ -157,7 +167,8 @@ impl Lines {
         let mut invited = Vec::new();
         for key in std::mem::take(&mut self.changed) {
             let Some(line) = self.lines.get_mut(&key) else { continue };
-            let (queue, before) = (queue_at(&key), invited.len());
+            let (mut queue, before) = (queue_at(&key), invited.len());
+            queue.is_stuck &= queue.turns != Some(0) || now < line.moved_at + STANDSTILL_MAX;
             line.tidy(now);
             line.ahead = AHEAD_MAX.min(line.ahead + usize::from(queue.turns.is_none()));
             while let Some(who) = line.choose(queue) {

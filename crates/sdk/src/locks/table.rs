@@ -119,7 +119,7 @@ impl LockTable {
         let ticket = Ticket(self.next_id());
         let rank = rank.into();
         if self.lines.has(&key) && self.held_by(txn, &key).is_none() {
-            self.lines.leave(&key, txn, rank.age);
+            self.lines.leave(now, &key, txn, rank.age);
         }
         let acquired = self.submit(Request { ticket, txn, rank, key, mode, since: now });
         self.moved.push(txn);

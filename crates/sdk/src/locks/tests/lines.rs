@@ -235,3 +235,29 @@ fn the_oldest_wary_try_that_asks_again_by_itself_may_wait_behind_a_stuck_holder(
     [3, 2].into_iter().for_each(|who| key.ask(who, Marks::WARY | Marks::BACKLOG));
     assert_eq!((key.inside, key.refusals), (vec![1, 2], 3));
 }
+
+#[test]
+fn slow_readers_do_not_starve_wary_writers_although_the_oldest_in_line_have_given_up() {
+    let mut key = Counter::default();
+    let (writer, mut invited) = (3, Vec::new());
+    // A reader comes in each turn, and holds the lock for twenty.
+    for turn in 1..400 {
+        key.turn = turn;
+        _ = key.table.acquire(ms(10 * turn), txn(1000 + turn), 1000 + turn, KEY, Shared);
+        _ = release(&mut key.table, 980 + turn);
+        if turn == 30 {
+            (1..=writer).for_each(|who| key.ask(who, Marks::WARY));
+        }
+        while let Some(request) = key.table.poll_detector(ms(10 * turn)) {
+            if let Some(to_detector::Kind::Invite(invite)) = request.kind {
+                invited.extend(invite.txns.iter().map(|it| it.sequence));
+            }
+        }
+        assert!(turn >= 280 || invited.is_empty(), "the holders are stuck");
+        if invited.contains(&writer) {
+            key.ask(writer, Marks::WARY | Marks::INVITED | Marks::BACKLOG);
+            break;
+        }
+    }
+    assert_eq!((invited, key.inside), (vec![1, 2, writer], vec![writer]));
+}
