@@ -6,7 +6,7 @@ state: fixed
 Found by the simulator, at seed 37384275353003. Nothing was lost.
 
 ## How it showed
-A server on its transaction's birth host waited over 5 s for an abort, after the last fault had ended. The abort needed a force, and 400 batches stood before it.
+A server on its transaction's birth host waited over 5 s for an abort, after the last fault had ended. The abort needed a force, and 500 batches stood before it.
 That run keeps outcomes for 259 ms, has segments of 4 KiB, and loses a fifth of all messages.
 
 ## The cause
