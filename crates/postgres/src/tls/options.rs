@@ -47,6 +47,9 @@ impl Options {
         variable: impl Fn(&str) -> Option<String>,
     ) -> Result<(Self, String), String> {
         let (mut given, rest) = split(address);
+        if given.get("sslmode").is_some_and(String::is_empty) {
+            return Err("sslmode is empty. Give it a value, or leave it out".into());
+        }
         let [mode, roots, cert, key, negotiation] = KEYS.map(|(key, name)| {
             given.remove(key).or_else(|| variable(name)).filter(|it| !it.is_empty())
         });
@@ -174,6 +177,8 @@ mod tests {
     fn options_that_would_verify_less_than_they_seem_to_are_refused() {
         for address in [
             "sslmode=verify",
+            "host=h sslmode=",
+            "postgres://h?sslmode=",
             "sslmode=verify-ca",
             "sslrootcert=/a",
             "sslmode=verify-ca sslrootcert=system",
