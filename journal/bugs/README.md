@@ -702,6 +702,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A commit through the proxy raised no error and stored nothing, after a nested block had failed](postgres-nested-block-loses-the-commit.md) | fixed |
 | W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](postgres-new-column.md) | fixed |
 |  | [After `ALTER ROLE .. SET`, transactions got the old or the new default by chance](postgres-new-default-reaches-some-transactions.md) | fixed |
+|  | [A PostgreSQL table got its first heir, and with it new rows, while others had locked its keys or values](postgres-new-heir-is-a-phantom.md) | fixed |
 |  | [A deadlock went unseen while PostgreSQL had no free connection](postgres-no-free-connection.md) | fixed |
 |  | [A statement's notices were lost if it failed](postgres-notices-before-an-error-are-lost.md) | fixed |
 | L14 | [PostgreSQL came back on an old disk, and its service answered from before a commit](postgres-old-disk.md) | fixed |

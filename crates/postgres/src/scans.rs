@@ -41,7 +41,7 @@ const LOOK: &str = "
                  + pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_blocks_fetched(oid) > 0
             ELSE relkind = 'm' END),
     tables AS MATERIALIZED (
-        SELECT oid, relkind::text AS kind, relname::text, xmin::text AS version,
+        SELECT oid, relkind::text AS kind, relname::text, xmin::text AS version, relhassubclass,
                coalesce(pg_partition_root(oid)::oid, oid) AS root,
                ARRAY(SELECT mode FROM held WHERE relation = t.oid) AS modes,
                pg_stat_get_xact_numscans(oid) + coalesce((
@@ -53,7 +53,7 @@ const LOOK: &str = "
             SELECT coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = oid), oid) FROM (SELECT unnest(ARRAY(TABLE counted))) AS it (oid)
             UNION ALL SELECT relation FROM held WHERE relation >= 16384))
           AND relkind IN ('r', 'p', 'f', 'm') AND relpersistence <> 't'
-        UNION ALL SELECT relation, 'r', '', '', relation, ARRAY[mode], 0, 0, 0, 0, 0 FROM held
+        UNION ALL SELECT relation, 'r', '', '', false, relation, ARRAY[mode], 0, 0, 0, 0, 0 FROM held
         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
           AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))
     SELECT whole.*, own.*, pg_stat_get_xact_tuples_updated('pg_class'::regclass) AS class_updates,
@@ -171,6 +171,7 @@ struct Table {
     kind: String,
     /// That of its row in `pg_class`.
     version: String,
+    has_children: bool,
     /// Its own id, or that of the whole table if it is a partition.
     root: u32,
     modes: Vec<String>,
@@ -189,6 +190,11 @@ impl Table {
 
     fn is_covered(&self) -> bool {
         COVERING.iter().any(|it| self.has(it))
+    }
+
+    /// Whether another table may have begun to inherit from it. PostgreSQL's lock for that waits for no row's reader.
+    fn may_have_new_heir(&self) -> bool {
+        self.kind == "r" && self.has_children && self.has("ShareUpdateExclusiveLock")
     }
 }
 
@@ -221,6 +227,7 @@ impl Scans {
                 short_name: row.get("relname"),
                 kind: row.get("kind"),
                 version: row.get("version"),
+                has_children: row.get("relhassubclass"),
                 root: row.get("root"),
                 deletes: row.get("deletes"),
                 modes: row.get("modes"),
@@ -346,7 +353,8 @@ impl Scans {
             let (is_inserted, is_altered) = (
                 table.inserts != before.inserts,
                 table.has("AccessExclusiveLock")
-                    && (table.version != before.version || !before.is_covered()),
+                    && (table.version != before.version || !before.is_covered())
+                    || table.may_have_new_heir() && !before.may_have_new_heir(),
             );
             let is_read =
                 table.scans != before.scans || table.blocks != before.blocks && !is_inserted;
@@ -459,6 +467,13 @@ impl Scans {
                     table.name.as_deref().unwrap_or("it")
                 );
                 return Err(Trouble::Refused(Reason::Vetoed, why));
+            }
+            if table.may_have_new_heir()
+                && !table.has("ExclusiveLock")
+                && !table.has("AccessExclusiveLock")
+            {
+                unlocked.extend(table.name.clone().map(|it| (it, Need::Alone)));
+                continue;
             }
             if before.is_covered() {
                 continue;

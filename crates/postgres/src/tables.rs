@@ -37,6 +37,8 @@ pub enum Need {
     View,
     Read,
     Write,
+    /// It gives the table an heir, whose rows no lock on a key or a value would cover.
+    Alone,
 }
 
 impl Locking<'_> {
@@ -72,6 +74,7 @@ impl Locking<'_> {
                 Need::Read => format!("LOCK {table} IN SHARE MODE"),
                 // Two writers that each took SHARE would then wait for each other.
                 Need::Write => format!("LOCK {table} IN SHARE ROW EXCLUSIVE MODE"),
+                Need::Alone => format!("LOCK {table} IN EXCLUSIVE MODE"),
             };
             Box::pin(self.wait_for_maintenance(table, opening)).await?;
             self.command(&format!("{opening}; {take}")).await?;

@@ -140,6 +140,18 @@ async fn a_set_stays_as_it_is_however_a_row_would_enter_or_leave() {
 }
 
 #[tokio::test]
+async fn a_table_gets_no_heir_while_its_keys_or_values_are_locked() {
+    let fleet = start(4).await;
+    fleet.alter("CREATE TABLE old_bills (LIKE bills INCLUDING CONSTRAINTS)").await;
+    for write in ["CREATE TABLE heir () INHERITS (bills)", "ALTER TABLE old_bills INHERIT bills"] {
+        for read in [SUM, JOIN, "SELECT FROM bills WHERE id = 1"] {
+            assert_waits(&fleet, read, write).await;
+            assert_waits(&fleet, write, read).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_read_whose_values_cannot_be_told_apart_takes_the_wider_lock() {
     let fleet = start(4).await;
     let schema = "
