@@ -104,6 +104,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An added host that loses its disk before it has first opened needs the last resort](added-host-has-one-copy.md) | fixed |
 |  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](added-host-opened-on-a-word.md) | fixed |
 |  | [No backup could be taken between `fleet add` and the first start](added-host-stops-all-backups.md) | fixed |
+|  | [`amalgam store` is vetoed by a store whose list of callers lacks the admin](admin-cannot-read-a-store-that-lists-its-callers.md) | fixed |
 | W13 | [`fleet show` said "All is well" beside a hung disk or a cut, and `status` called stalled groups sound](all-is-well-beside-a-hung-disk.md) | fixed |
 |  | [`fleet show` said that all was well while outcomes piled up](all-is-well-beside-an-unsettled-host.md) | fixed |
 |  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](any-fault-excused-any-failure.md) | fixed |
@@ -1033,6 +1034,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it](small-fleet-recovers-slowly-from-a-full-network.md) | fixed |
 |  | [One user with many small servers could have the callers of another's larger server aborted](small-servers-turned-bystanders-away.md) | fixed |
 |  | [Small updates of a large store make every daemon of its group several times as large as the store](small-updates-swell-every-daemon.md) | fixed |
+|  | [A snapshot can show half of a transaction that follows two checkpoints](snapshot-loses-track-of-an-heirs-heir.md) | fixed |
+|  | [A snapshot shows a topic's present events beside earlier values](snapshot-reads-present-events.md) | fixed |
 |  | [The manual says that a request may be any bytes, but one prefix is refused](some-requests-cannot-be-sent.md) | fixed |
 |  | [Parallel parts that each check a key and then increment it are vetoed even under `transact`](sound-parallel-work-is-vetoed-for-good.md) | fixed |
 |  | [A replica filled a gap from spares although the holder only had yet to find the record](spares-taken-during-a-readback.md) | fixed |

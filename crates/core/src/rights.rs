@@ -158,7 +158,12 @@ impl Rights {
 /// would pass it to its handler.
 fn is_for_admins(server: &Server, payload: &[u8]) -> bool {
     let request = payload.strip_prefix(STORE_REQUEST_PREFIX).filter(|_| server.gives_snapshots);
-    let request = request.map(StoreRequest::decode);
-    let kind = request.and_then(|it| it.ok()?.kind);
-    matches!(kind, Some(Kind::Fetch(_) | Kind::Acknowledge(_) | Kind::Read(_)))
+    let StoreRequest { kind, user } =
+        request.and_then(|it| StoreRequest::decode(it).ok()).unwrap_or_default();
+    match kind {
+        Some(Kind::Fetch(_) | Kind::Acknowledge(_) | Kind::Read(_)) => true,
+        // Anybody may open a snapshot, but only theirs name a user.
+        Some(Kind::Pause(_) | Kind::Resume(_)) => user.is_some(),
+        _ => false,
+    }
 }

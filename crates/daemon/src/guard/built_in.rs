@@ -40,25 +40,36 @@ impl Guard {
         // It must be whole, or its last field could swallow what is added.
         let request = StoreRequest::decode(request).map_err(|error| error.to_string())?;
         let (identity, uid) = (&client.identity, client.identity.uid);
-        if let Some(Kind::FindResult(_) | Kind::KeepResult(_) | Kind::DeleteExpired(_)) =
-            request.kind
-        {
-            let user = StoreRequest { kind: None, user: Some(self.store_user(client)) };
-            *payload = [&payload[..], &user.encode_to_vec()].concat().into();
-            let fits = payload.len() <= PAYLOAD_BYTES_MAX;
-            return fits.then_some(()).ok_or_else(|| "the request is too large for a store".into());
+        let is_trusted = || {
+            client.rights.administer
+                || host == Some(self.host) && self.access.may_hold(identity, service)
+        };
+        match request.kind {
+            Some(Kind::FindResult(_) | Kind::KeepResult(_) | Kind::DeleteExpired(_)) => {
+                self.add_user(client, payload)
+            }
+            // With a user, these need no entry among the store's callers.
+            Some(Kind::Pause(_) | Kind::Resume(_)) if is_trusted() => {
+                self.add_user(client, payload)
+            }
+            Some(Kind::Pause(_) | Kind::Resume(_)) if request.user.is_none() => Ok(()),
+            _ if is_trusted() => Ok(()),
+            kind => {
+                let are_events = matches!(kind, Some(Kind::Fetch(_) | Kind::Acknowledge(_)));
+                let what = if are_events { "events" } else { "keys" };
+                Err(format!(
+                    "user {uid} may not read the {what} of {service:?}: that takes access.admins, or \
+                     access.services on the store's own host"
+                ))
+            }
         }
-        if let Some(Kind::Pause(_) | Kind::Resume(_)) = request.kind {
-            return Ok(());
-        }
-        let what = if matches!(request.kind, Some(Kind::Read(_))) { "keys" } else { "events" };
-        let is_own_store = host == Some(self.host) && self.access.may_hold(identity, service);
-        (client.rights.administer || is_own_store).then_some(()).ok_or_else(|| {
-            format!(
-                "user {uid} may not read the {what} of {service:?}: that takes access.admins, or \
-                 access.services on the store's own host"
-            )
-        })
+    }
+
+    fn add_user(&self, client: &Client, payload: &mut Bytes) -> Result<(), String> {
+        let user = StoreRequest { kind: None, user: Some(self.store_user(client)) };
+        *payload = [&payload[..], &user.encode_to_vec()].concat().into();
+        let fits = payload.len() <= PAYLOAD_BYTES_MAX;
+        fits.then_some(()).ok_or_else(|| "the request is too large for a store".into())
     }
 }
 
@@ -89,6 +100,20 @@ mod tests {
             {
                 let request = StoreRequest { kind: Some(kind.clone()), user: None };
                 assert_eq!(pass(uid, host, request).is_some(), may, "user {uid}, host {host}");
+            }
+        }
+    }
+
+    #[test]
+    fn only_who_may_read_a_stores_keys_opens_a_snapshot_as_a_named_user() {
+        for kind in [Kind::Pause(Default::default()), Kind::Resume(Default::default())] {
+            let plain = StoreRequest { kind: Some(kind), user: None };
+            for (uid, host, may) in
+                [(1005, 1, false), (1001, 2, false), (1001, 1, true), (1003, 2, true)]
+            {
+                assert_eq!(pass(uid, host, plain.clone()).unwrap().user.is_some(), may);
+                let forged = StoreRequest { user: Some(User::default()), ..plain.clone() };
+                assert_eq!(pass(uid, host, forged).is_some(), may, "user {uid}, host {host}");
             }
         }
     }

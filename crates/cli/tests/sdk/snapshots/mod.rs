@@ -1,5 +1,6 @@
 //! Snapshots on a running cluster, and `amalgam store`.
 
+mod beside;
 mod checker;
 mod faults;
 

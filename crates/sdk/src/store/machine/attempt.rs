@@ -13,7 +13,10 @@ use amalgam_wire::{
 use bytes::Bytes;
 use prost::Message;
 
-use super::{Cursor, Hurdle, Machine, Operation, Page, Step, snapshots::write_in_snapshot};
+use super::{
+    Cursor, Hurdle, Machine, Operation, Page, Step,
+    snapshots::{events_in_snapshot, write_in_snapshot},
+};
 use crate::{
     locks::{Keys, Mode},
     store::{
@@ -124,21 +127,25 @@ impl Attempt<'_> {
         let request =
             request.strip_prefix(STORE_REQUEST_PREFIX).and_then(|it| StoreRequest::decode(it).ok());
         let StoreRequest { kind, user } = request.unwrap_or_default();
-        let reply =
-            match kind.ok_or_else(|| Stop::Rejected("this store knows no such request".into()))? {
-                Kind::FindResult(request) => self.find_result(unix_ms, &request, user)?,
-                Kind::KeepResult(request) => {
-                    self.keep_result(unix_ms, &request, user).map(|()| StoreReply::default())?
-                }
-                Kind::DeleteExpired(_) => self.delete_expired(unix_ms)?,
-                Kind::Pause(request) => self.pause(&request)?,
-                Kind::Resume(request) => self.resume(&request)?,
-                Kind::Read(request) => self.read_entries(request)?,
-                Kind::Fetch(request) => self.fetch(&request)?,
-                Kind::Acknowledge(request) => {
-                    self.acknowledge(&request).map(|()| StoreReply::default())?
-                }
-            };
+        let reply = match kind
+            .ok_or_else(|| Stop::Rejected("this store knows no such request".into()))?
+        {
+            Kind::FindResult(request) => self.find_result(unix_ms, &request, user)?,
+            Kind::KeepResult(request) => {
+                self.keep_result(unix_ms, &request, user).map(|()| StoreReply::default())?
+            }
+            Kind::DeleteExpired(_) => self.delete_expired(unix_ms)?,
+            Kind::Pause(request) => self.pause(&request)?,
+            Kind::Resume(request) => self.resume(&request)?,
+            Kind::Read(request) => self.read_entries(request)?,
+            Kind::Fetch(_) | Kind::Acknowledge(_) if self.machine.snapshots.is_one(self.txn) => {
+                return Err(self.machine.part(self.txn).refuse(events_in_snapshot()));
+            }
+            Kind::Fetch(request) => self.fetch(&request)?,
+            Kind::Acknowledge(request) => {
+                self.acknowledge(&request).map(|()| StoreReply::default())?
+            }
+        };
         Ok([REPLY_PREFIX, &reply.encode_to_vec()].concat().into())
     }
 

@@ -126,7 +126,8 @@ impl Snapshots {
     }
 
     pub fn note_bequest(&mut self, txn: TxnId, heir: TxnId) {
-        for snapshot in self.all.values_mut().filter(|it| it.awaited.contains(&txn)) {
+        let follows = |it: &&mut Snapshot| it.awaited.contains(&txn) || it.heirs.contains(&txn);
+        for snapshot in self.all.values_mut().filter(follows) {
             snapshot.heirs.insert(heir);
         }
     }
@@ -147,6 +148,11 @@ impl Snapshots {
 
 pub(super) fn write_in_snapshot() -> Abort {
     Abort::new(Reason::Vetoed, "a snapshot only reads, and the handler would write")
+}
+
+/// A publisher takes no lock and so meets no pause, and a version cannot say which events it has.
+pub(super) fn events_in_snapshot() -> Abort {
+    Abort::new(Reason::Vetoed, "a snapshot has no events; use topics in an ordinary transaction")
 }
 
 impl Machine {

@@ -162,3 +162,20 @@ fn an_heir_that_first_writes_as_it_votes_ends_a_snapshot_that_cannot_place_it() 
         }
     }
 }
+
+#[test]
+fn an_heirs_heir_that_first_writes_as_it_votes_ends_the_snapshot_too() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    assert_eq!(rig.run(1, &put("a", 1, 1)), Step::Done(None));
+    rig.pause(SNAPSHOT);
+    for txn in 1..=2 {
+        rig.tell(Bequeath { txn: id(txn), committed: true, heir: id(txn + 1) });
+    }
+    assert_eq!(rig.resume(SNAPSHOT, &[1]), Ok(true));
+    rig.tell(Invoke { txn: id(3), late: true, ..Invoke::default() });
+    assert_eq!(rig.machine.execute(rig.now, id(3), &put("a", 2, 1)), Step::Done(None));
+    rig.end(3, true);
+    assert!(
+        matches!(rig.read_in_snapshot("a"), Step::Aborted(it) if it.reason() == Reason::Conflict)
+    );
+}
