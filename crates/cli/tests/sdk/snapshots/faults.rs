@@ -10,9 +10,9 @@ use std::{
 };
 
 use amalgam::{
-    Bytes, Caller, Error, Host, HostId, Result,
+    Bytes, Caller, Error, Host, HostId, Plan, Result,
     snapshot::StoreName,
-    store::{self, Access, Durability},
+    store::{self, Access, Durability, Options},
 };
 use amalgam_lab::faults::Fault;
 use futures::future::join_all;
@@ -56,11 +56,30 @@ async fn call(txn: &mut Caller, store: usize, request: String) -> Result<Vec<u64
         StoreName { host: Some(host), name } => txn.call(host, &name, request).await?,
         StoreName { host: None, name } => txn.call_service(&name, request).await?,
     };
-    Ok(str::from_utf8(&reply).unwrap().split_whitespace().map(|it| it.parse().unwrap()).collect())
+    Ok(numbers_in(&reply))
+}
+
+fn numbers_in(reply: &[u8]) -> Vec<u64> {
+    str::from_utf8(reply).unwrap().split_whitespace().map(|it| it.parse().unwrap()).collect()
+}
+
+/// Marks one hot key in each store, and gives the numbers that they had, if it has heard them.
+async fn mark_by_plan(host: &Host, stores: &[usize], number: u64) -> Result<Vec<u64>> {
+    let (mut plan, request) = (Plan::new(), format!("mark {number} 0"));
+    for &store in stores {
+        match name_of(store) {
+            StoreName { host: Some(host), name } => plan.call(host, &name, request.clone()),
+            StoreName { host: None, name } => plan.call_service(&name, request.clone()),
+        };
+    }
+    let committed = host.begin_plan(&plan, None).await?.commit().await?;
+    Ok(committed.replies.iter().flatten().flat_map(|it| numbers_in(it)).collect())
 }
 
 #[derive(Default)]
 struct Record {
+    /// Three writers in four send plans, which are born on one host and so can take locks early.
+    has_plans: bool,
     writers: RefCell<BTreeMap<u64, Writer>>,
     snapshots: RefCell<Vec<Snapshot>>,
     whole_snapshots: Cell<usize>,
@@ -74,6 +93,10 @@ impl Record {
             let stores = sample(&mut rng, STORES, 2).into_vec();
             let (began, mut replaced) = (Instant::now(), Vec::new());
             let ended = async {
+                if self.has_plans && !client.is_multiple_of(4) {
+                    replaced = mark_by_plan(&hosts[1], &stores, number).await?;
+                    return Ok(());
+                }
                 let mut txn = hosts[rng.random_range(0..hosts.len())].begin().await?;
                 for &store in &stores {
                     let request = format!("mark {number} {}", rng.random_range(0..KEYS));
@@ -131,25 +154,42 @@ impl Record {
 
 #[tokio::test]
 async fn no_snapshot_is_a_mix_or_stale_while_hosts_fail() {
-    let fleet = Fleet::implicit(4, |spec| spec.rigged = true).await;
+    let cut = || Fault::Cut { one_way: false };
+    let faults = || [Fault::Kill, Fault::Pause, Fault::PowerLoss, cut(), Fault::KillManager];
+    endure(Fleet::implicit(4, |spec| spec.rigged = true).await, false, faults).await;
+}
+
+#[tokio::test]
+async fn no_snapshot_is_a_mix_or_stale_beside_early_locks_while_hosts_are_wiped() {
+    endure_wipes(false).await;
+}
+
+#[tokio::test]
+async fn no_snapshot_is_a_mix_or_stale_where_machines_are_never_rolled_back() {
+    endure_wipes(true).await;
+}
+
+async fn endure_wipes(word: bool) {
+    let word = format!("machines_are_never_rolled_back={word}").parse().unwrap();
+    let fleet = Fleet::implicit(4, |spec| (spec.rigged, spec.assignments) = (true, vec![word]));
+    let faults = || [Fault::Wipe, Fault::PowerLoss, Fault::Pause, Fault::Kill, Fault::Wipe];
+    endure(fleet.await, true, faults).await;
+}
+
+async fn endure(fleet: Fleet, has_plans: bool, faults: impl Fn() -> [Fault; 5]) {
+    let durable = Durability::Recoverable;
+    let options = || if has_plans { durable.with_early_locks() } else { Options::from(durable) };
     let places = ALL.into_iter().flat_map(|host| [(host, "marks"), (host, "roaming")]);
     for (host, name) in places {
-        tokio::spawn(store::serve(
-            fleet.cluster.socket(host),
-            name,
-            Durability::Recoverable,
-            marks,
-        ));
+        tokio::spawn(store::serve(fleet.cluster.socket(host), name, options(), marks));
         fleet.wait_for_server(host, name).await;
     }
     fleet.operate("service add roaming --is roaming@0 --standby 1,3 --timeout 60").await.unwrap();
 
     let (record, hosts, cluster) =
-        (Record::default(), fleet.hosts.clone(), Arc::new(fleet.cluster));
+        (Record { has_plans, ..Record::default() }, fleet.hosts.clone(), Arc::new(fleet.cluster));
     let faults = async {
         let count = std::env::var("SNAPSHOT_FAULTS").map_or(5, |it| it.parse().unwrap());
-        let cut = || Fault::Cut { one_way: false };
-        let faults = || [Fault::Kill, Fault::Pause, Fault::PowerLoss, cut(), Fault::KillManager];
         let faults = std::iter::repeat_with(faults).flatten();
         for (fault, host) in faults.zip(ALL.into_iter().cycle()).take(count) {
             record.await_snapshots().await;
