@@ -71,3 +71,5 @@ So an export raises p99 by 1.3 to 1.6 times, against the better baseline. On a m
 - `crates/cli/tests/sdk/snapshots` does the same from clients' records, on real daemons that are killed, paused, cut off and lose power, with a store that fails over.
 - One of 400 fresh seeds said that a snapshot had seen what never committed. The trace showed that it had committed: its host crashed before the owner heard, and the store found it in the log. Only the snapshot read that key afterwards, so the judge knew no outcome.
   A snapshot's read now counts as hearing of the commit, as any other reader's does, and must agree with all who hear of it.
+- An independent check found that as strict: the audit reads every cell of every host that is left, so a write that counts as committed and is not there still fails the seed. Only a removed host's cells lack that.
+  With early locks, the judge caught `snapshot-is-stale` in the fourth seed and `snapshot-pauses-nobody` in the ninth. Without them it caught neither in half a minute of processor time, and it has not caught `snapshot-asks-once`.
