@@ -142,6 +142,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A change to the fleet that had reached only silent hosts could take effect after a later one that conflicted with it](change-on-a-silent-host-returns.md) | fixed |
 |  | [A map that kept changing kept a removed host in its group](changing-map-put-off-moves.md) | fixed |
 |  | [`amalgam check` passed a decision that took 14.8 s beside two cut links and a hung disk](checker-excuses-cut-links.md) | fixed |
+|  | [The history checker took a plan's wait for its turn for a stranded lock](checker-takes-admission-for-a-lock-wait.md) | fixed |
 |  | [A Python checkpoint commits without a call that lacks its `await`](checkpoint-commits-without-an-unawaited-call.md) | fixed |
 |  | [A nearly full store whose checkpoint was cut short took no writes until its limit was raised](checkpoint-cut-short.md) | fixed |
 | H3 | [One host's checkpoints could fill the disks, and then stalled everybody on them](checkpoint-stalled-its-hosts.md) | fixed |

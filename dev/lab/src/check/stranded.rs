@@ -28,7 +28,7 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
     let limit_us = LIMIT_US.saturating_add(index.clock_error_us);
     let attempts = &index.history.attempts;
     let uses = || attempts.iter().flat_map(|it| it.ops.iter().map(move |op| (it, op)));
-    let waited_long = |it: &Use| length_us(&pending(*it)) > limit_us;
+    let waited_long = |it: &Use| length_us(&waiting(*it)) > limit_us;
     let wanted = uses().filter(waited_long).flat_map(awaited);
     let mut users: FxHashMap<_, Vec<Use>> = wanted.map(|op| (op.address(), Vec::new())).collect();
     if users.is_empty() {
@@ -41,7 +41,7 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
         users.par_iter().map(|(cell, it)| (cell, Lock::new(index, it))).collect();
     let stranded = |(waiter, op): Use| {
         let wanted = Vec::from_iter(awaited((waiter, op)).map(|it| (it, &locks[&it.address()])));
-        let wait = pending((waiter, op));
+        let wait = waiting((waiter, op));
         let excuses = wanted.iter().flat_map(|(_, lock)| lock.excuses_for(waiter, &wait));
         let excuses = excuses.cloned().collect();
         let sleeps = wanted.iter().filter(|(op, _)| !op.nested).filter_map(|(op, _)| op.sleep_us);
@@ -135,6 +135,11 @@ fn merge(held: impl Iterator<Item = (AttemptId, Span)>) -> Vec<(Option<AttemptId
 
 fn pending((attempt, op): Use) -> Span {
     op.sent_us..=attempt.over_us(op)
+}
+
+/// When it may have waited for a lock. A plan's operations are sent with its request to begin.
+fn waiting((attempt, op): Use) -> Span {
+    attempt.admitted_us.unwrap_or(op.sent_us)..=attempt.over_us(op)
 }
 
 /// The operations whose locks its answer may wait for: itself, the rest of its call, and any call with a nested one

@@ -100,6 +100,9 @@ pub struct Attempt {
     /// Our addition: it was sent as a plan, so an operation may have had its lock long before its answer.
     #[serde(default, skip_serializing_if = "is_false")]
     pub plan: bool,
+    /// Our addition: when a plan was let in, or turned away. Until then it waited for its turn, and for no lock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub admitted_us: Option<u64>,
     /// Our addition to the format: the id that the system gave it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub txn: Option<Txn>,

@@ -125,7 +125,9 @@ impl<'a> Owner<'a> {
             planned.iter().for_each(|op| _ = ops.note_sent(op, sent_us));
             host.begin_plan(&plan, self.age).await
         };
-        let begun = match begun.await {
+        let begun = begun.await;
+        attempt.admitted_us = Some(ops.clock.now_us());
+        let begun = match begun {
             Ok(begun) => begun,
             Err(error) => return (Err(error), None),
         };

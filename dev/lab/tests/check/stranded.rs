@@ -36,6 +36,17 @@ fn so_does_a_dead_birth_host_whether_or_not_its_owner_had_asked_to_commit() {
 }
 
 #[test]
+fn a_plan_waits_for_no_lock_until_it_is_admitted() {
+    let admitted_at = |ms: u64| {
+        let plan = Attempt { plan: true, admitted_us: Some(ms * 1000), ..waiter(9000) };
+        run([holding().at(2000).abort(Reason::Requested), plan])
+    };
+    admitted_at(9000).passes();
+    admitted_at(4000).passes();
+    admitted_at(3999).breaks(Rule::StrandedLock);
+}
+
+#[test]
 fn a_birth_host_that_is_cut_off_is_lost_before_its_owner_hears_of_it() {
     let asleep = || run([holding().at(20_000).abort(Reason::Failure), waiter(9000)]);
     asleep().passes();
