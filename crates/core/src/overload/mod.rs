@@ -258,7 +258,9 @@ impl Admission {
                 self.queue.push(self.retries.again(now).min(request.pause_ends_by()), request);
             } else if is_old && request.line != Line::None {
                 let (is_invited, age) = (request.line == Line::Invited, request.begin.age());
-                let place = self.queue.push(request.since + request.timeout(), request);
+                // Even if its deadline has passed, it must not be due: only the end of the epoch refuses it.
+                let until = (request.since + request.timeout()).max(now + EPOCH);
+                let place = self.queue.push(until, request);
                 self.backlog.push(is_invited, age, place);
             } else if needs_budget && (is_old || !can_pay) {
                 self.queue.push_backlog(now, request);

@@ -250,3 +250,34 @@ fn a_longer_round_trip_becomes_usual_unless_it_takes_seconds() {
         assert!(!host.is_limited());
     }
 }
+
+#[test]
+fn an_old_retry_in_line_whose_deadline_has_passed_is_looked_at_once_and_then_refused() {
+    let (mut admission, mut out) = (Admission::new(1), Outbox::default());
+    let (ms, now) = (Duration::from_millis, Time(1 << 30));
+    // Refusals and late timers leave the backlog no turn.
+    (0..100).for_each(|_| admission.backlog.note_end(false, true));
+    admission.backlog.end_epoch(EPOCH, ms(4), 8, |_| true);
+    let begin = Begin { timeout_ms: 30, age: Some(1 << 29), ..Begin::default() };
+    let (session, since) = (SessionId(1), Time(now.0 - 30_000));
+    let request = Request { session, begin, since, lost_host: Some(1), line: Line::Invited };
+    admission.queue.push(since, request);
+
+    let mut looks = 0;
+    let is_away = |_| {
+        looks += 1;
+        assert_eq!(looks, 1, "it is due again at once");
+        false
+    };
+    assert!(admission.poll(now, is_away).is_none());
+    let signals = Signals {
+        hosts: 8,
+        is_strained: false,
+        lateness: ms(4),
+        lull: Duration::ZERO,
+        round_trip: None,
+        awaited_since: None,
+    };
+    admission.flush(now + EPOCH, &signals, Answers::default, &mut out);
+    assert_eq!(admission.len(), 0);
+}
