@@ -117,7 +117,7 @@ impl Machine {
             None => Err(Step::Aborted(Abort::new(Reason::Vetoed, "it has let go of this store"))),
             Some(part) if part.is_displaced => Err(part.turn_away(CROWDED)),
             Some(part) if is_write && part.voted => Err(part.doom("it wrote after its vote")),
-            Some(_) => Ok(()),
+            Some(part) => part.passage.as_ref().map_or(Ok(()), |it| it.ensure_not_misled()),
         }
     }
 

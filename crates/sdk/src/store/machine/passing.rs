@@ -74,6 +74,15 @@ impl Passage {
     pub fn may_take(&self) -> bool {
         self.leave == Leave::Given
     }
+
+    /// Once a write that it has seen is withdrawn, anything more that it read could make a mix.
+    pub fn ensure_not_misled<T>(&self) -> Result<(), Step<T>> {
+        if self.is_misled {
+            let why = "it took a lock early from a plan that has not committed";
+            return Err(Step::Aborted(Abort::new(Reason::Conflict, why)));
+        }
+        Ok(())
+    }
 }
 
 impl Traces {
@@ -182,14 +191,10 @@ impl Machine {
         Err(Step::Wait(Hurdle::Commits(txn)))
     }
 
-    /// Why the transaction may not use this key, if early locks give a reason.
+    /// A plan that has passed its locks on may use only the store's own keys.
     pub(super) fn check_passage<T>(&mut self, txn: TxnId, key: &Bytes) -> Result<(), Step<T>> {
         let part = self.part(txn);
         match part.passage.as_deref() {
-            Some(Passage { is_misled: true, .. }) => {
-                let why = "it took a lock early from a plan that has not committed";
-                Err(Step::Aborted(Abort::new(Reason::Conflict, why)))
-            }
             Some(Passage { leave: Leave::Used, .. }) if !key.starts_with(RESERVED) => {
                 Err(part.doom("it needed a lock after it had passed its own on"))
             }

@@ -189,3 +189,23 @@ fn an_ordinary_call_says_how_many_it_has_met_in_a_queue() {
     (1..=3).for_each(|txn| _ = rig.run(txn, &write));
     assert_eq!([1, 2, 3].map(|txn| rig.reply(txn).ahead), [0, 1, 2]);
 }
+
+#[test]
+fn a_plan_that_has_seen_a_write_which_aborts_scans_no_more() {
+    let mut rig = Rig::with_a();
+    assert_eq!(rig.call_last(1, &put("n", 1, 1)), Step::Done(None));
+    assert_eq!(rig.again(1, &put("a", 1, 1)), Step::Done(None));
+    rig.reply(1);
+    assert_eq!(rig.call_last(2, &get("a")), value(1));
+    let mut cursor = Cursor::new(KeyRange::new("n".."o"));
+    let mut scan = |rig: &mut Rig| rig.machine.attempt(rig.now, id(2), 2).scan(&mut cursor).err();
+    assert_eq!(scan(&mut rig), Some(Stop::Wait(Hurdle::Commits(id(2)))));
+
+    // It has seen the one write, and would now find the other missing.
+    rig.end(1, false);
+    let stop = scan(&mut rig);
+    assert!(
+        matches!(&stop, Some(Stop::Aborted(it)) if it.reason() == Reason::Conflict),
+        "{stop:?}"
+    );
+}
