@@ -498,6 +498,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A cycle through a server that took 0.8 s to answer was never broken](late-checks-counted-for-nothing.md) | fixed |
 |  | [In a rare race with no fault, a veto is reported as `failure`, and so retried](late-prepare-hides-a-veto.md) | fixed |
 |  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](late-replacement-in-a-reopened-group.md) | fixed |
+|  | [A daemon spun for ever on an old retry in a lock's line whose deadline had passed](late-retry-in-line-hangs-its-daemon.md) | fixed |
 |  | [A tower layer inside `JoinLayer` that turns an error into a success commits half of a handler's work](layer-inside-join-hides-an-error.md) | fixed |
 |  | [If a birth host is cut from two of its five guardians while a third's disk hangs, its commits stay undecided, with their locks, until one of those faults ends](leader-that-cannot-force-keeps-the-lead.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](leaving-leader-was-counted.md) | fixed |
@@ -827,6 +828,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With no fault, a call's reply is held until an unrelated parallel call returns, and the transaction times out if that call waits for the owner](recheck-holds-a-reply-behind-a-slow-call.md) | fixed |
 |  | [Parallel calls abort as `failure` while a link that none of them uses is cut](recheck-needs-a-link-that-no-call-uses.md) | fixed |
 |  | [In a half-upgraded fleet with no fault, a veto is now and then reported as `failure`](recheck-through-an-old-host-hides-a-veto.md) | fixed |
+|  | [A record that lists a crowd of transactions could outgrow a segment, and the daemon then panicked](record-of-a-crowd-outgrows-a-segment.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](recorder-drops-slow-hosts.md) | fixed |
 | S8 | [A service could pass `log_mib` by moving its tail past an open transaction's records](records-behind-the-tail.md) | fixed |
 |  | [A server that recovers as the Python manual says revives aborted work](recovery-by-the-manual-revives-aborts.md) | fixed |
@@ -1087,6 +1089,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H9 | [Several sweeps worked on one large knot at once, and refuted each other's accusations](sweeps-of-one-knot-refuted-each-other.md) | fixed |
 |  | [A table that is renamed aside and restored from an older dump is served, although it lacks confirmed commits.](table-restored-beside-its-original-is-served.md) | fixed |
 |  | [The last resort gave up all of a server's records, although they were intact](tail-beyond-a-hole-took-the-records.md) | fixed |
+|  | [With early locks, a handler that had seen a write which aborted could still scan, and so see a mix](taker-scans-a-mix.md) | fixed |
 |  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](talking-peer-given-up-early.md) | fixed |
 |  | [A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort](task-writes-after-its-abort.md) | fixed |
 |  | [A large temporary file is refused as a streamed body](temporary-file-is-refused.md) | fixed |

@@ -29,10 +29,11 @@ use amalgam_wire::{
     peer::{AskNews, Message, NewsUpdate},
     record::NewsRow,
 };
+use prost::Message as _;
 use rustc_hash::FxHashMap;
 
 use self::changes::Changes;
-use crate::{Outbox, Time, ledger::News, relays, replica::Replicas};
+use crate::{Config, Outbox, Time, ledger::News, relays, replica::Replicas};
 
 /// The question for all the news is repeated this often, as long as messages keep coming.
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
@@ -50,6 +51,8 @@ pub(crate) struct Newsfeed {
     /// How many peers have shown the same table since it last changed.
     agreeing: u32,
     is_logging: bool,
+    /// A longer row is logged in pieces, since a record must fit a segment.
+    record_bytes_max: usize,
     /// The hosts of which others have lately said that a term has ended.
     deposed: Vec<HostId>,
     /// The version and the digest that each peer was last sent.
@@ -67,6 +70,10 @@ struct Held {
 }
 
 impl Newsfeed {
+    pub fn new(config: &Config) -> Self {
+        Self { record_bytes_max: config.segment_bytes as usize / 2, ..Self::default() }
+    }
+
     pub fn table(&self) -> &News {
         &self.news
     }
@@ -88,7 +95,7 @@ impl Newsfeed {
             logged.rows().for_each(|row| self.learn(&row, replicas));
             let unlogged =
                 self.news.rows().filter(|row| logged.row(row.host).as_ref() != Some(row));
-            unlogged.for_each(|row| replicas.write(row.into()));
+            unlogged.for_each(|row| self.log(row, replicas));
             self.is_logging = true;
         }
         if !planted!("no-news-of-terms") || self.news.term(host) == 0 {
@@ -105,9 +112,19 @@ impl Newsfeed {
             self.changes.note(&row);
             self.agreeing = 0;
             if self.is_logging && !planted!("news-unlogged") {
-                replicas.write(row.into());
+                self.log(row, replicas);
             }
         }
+    }
+
+    fn log(&self, mut row: NewsRow, replicas: &mut Replicas) {
+        if row.encoded_len() <= self.record_bytes_max {
+            return replicas.write(row.into());
+        }
+        let dead = row.dead.split_off(row.dead.len() / 4 * 2);
+        let rest = NewsRow { dead, ..row };
+        self.log(row, replicas);
+        self.log(rest, replicas);
     }
 
     pub fn take_deposed(&mut self) -> impl Iterator<Item = HostId> {

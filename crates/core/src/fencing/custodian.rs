@@ -118,7 +118,9 @@ impl Custodian {
             return;
         }
         let released = Released { host, position, except: except.clone(), after_term };
-        if cx.replicas.own_ledger().held().released_by(&released).next().is_some()
+        // A record must fit a segment. The parts are released later, when that host is in doubt about fewer.
+        if released.encoded_len() <= cx.config.segment_bytes as usize / 2
+            && cx.replicas.own_ledger().held().released_by(&released).next().is_some()
             && !planted!("never-released")
         {
             self.released.insert(host, position);

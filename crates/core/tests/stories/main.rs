@@ -10,6 +10,7 @@ mod census;
 mod commit;
 mod comparison;
 mod contention;
+mod crowds;
 mod cut_links;
 mod decisions;
 mod detours;
