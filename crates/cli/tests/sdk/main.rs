@@ -6,6 +6,7 @@ mod costs;
 mod crashes;
 mod deploys;
 mod doors;
+mod early_failover;
 mod early_locks;
 mod events;
 mod example;
