@@ -234,6 +234,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Changed tests](changed-tests.md) | Are the tests that changed with the last fixes as strict? | Most are. Some limits and workloads changed after a failure, and it says which |
 | [The tests that changed for 0.4.0](changed-tests-0.4.0.md) | Is each fault still played as strictly? | Nearly. One judge of the simulator is looser, and a few changes had no second reader |
 | [The tests that changed with the cheaper commit](changed-tests-cheaper-commit.md) | Is each fault still played as strictly? | Second readers found six weaker changes, and restored them. The checker proves less of plans |
+| [The tests that changed with early locks](changed-tests-early-locks.md) | Is each fault still played as strictly? | Two judges changed after a failure, and two for new rules. Two changes had no second reader |
 | [Benchmarks before rollbacks](benchmarks-before-rollbacks.md) | How fast was the commit that did not survive a rollback? | Every run, on one machine and on 100, and against PostgreSQL |
 | [The benchmarks of 0.2.0](benchmarks-of-0.2.0.md) | What did surviving a rollback cost? | Half of the commits per core, and jams on any noise |
 | [The peer](peer.md) | Is our PostgreSQL a fair rival? | We settled each doubt in its favour |
