@@ -102,6 +102,8 @@ Before, such a key carried about 300 a second. In the runs marked *, the hypervi
 | 20,000 for 3 s | never* | a third commit, and the others use up their 17 tries as `overload` |
 | 40,000 for 3 s | never* | 14 to 33% commit |
 
+On idle cores, `e345223c` had a p99 of 10.3, 11.3 and 11.6 ms at 5,000 a second, in runs of 4 s.
+
 The standard mix as plans, 3,000 a second on eight hosts, has a p99 of 9.5, 9.2 and 9.7 ms without early locks, and 9.3, 9.4 and 9.7 with them.
 In two earlier rounds with much CPU withheld it had 45 and 165 without, and 498 and 1,570 with. Those lost more CPU too, so they prove little.
 But the simulator agrees that **early locks can deepen a jam of many hot keys.** At 2,000 a second with `--tail-ms 40`, p99 is 4.7 s without them and 11 s with. With `--round-trip-ms 8` it is 1.9 s and 0.55 s.

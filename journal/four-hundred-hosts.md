@@ -158,3 +158,19 @@ Even with no jam, a quarter of the transactions touch one of some 25 slow hosts,
 
 We guessed wrongly that the defaults would jam where the setting had: they held, on the same machines and a minute later. Whether a run jams depends on whether a busy host stalls in it.
 The rehearsal's first meter missed the owners' threads, which end with the load. For a second try, survey fsync too: the worst machine of several runs lost little CPU.
+
+## The changes that followed, on one machine
+[Fewer segments](fewer-segments.md), [the rules for stragglers and news](stragglers.md), and [that for stuck holders](stuck-holders.md), all together. **At these sizes they save a tenth of the segments, and neither time nor CPU.** Whether they end the jams of 400 machines is not known.
+
+Three alternating runs of `amalgam bench` on 32 idle cores, with seeds 8100 to 8102, in builds without LTO. Under 1% of the CPU was withheld. Each cell has `e5233c8f`, and then `e345223c`.
+
+| | p99, ms | commits per core-second | segments |
+| --- | --- | --- | --- |
+| `--hosts 40 --services 30 --rate 6000 --seconds 3` | 786, 164, 160; 707, 143, 715 | 200 to 208; 201 to 208 | 59; 51 |
+| that, with the setting | 33, 30, 30; **29, 39, 48** | 269 to 273; 269 | 20; 18 |
+| and with `--steal 4-7:50/5,100` | 6,280, 2,590, 2,520; 2,540, 3,050, 2,780 | 175 to 227; 216 to 219 | 28; 24 |
+| `--hosts 12 --rate 1800 --seconds 3 --round-trip-ms 2,10` | 1,550, 2,100, 1,440; 1,340, 1,450, 1,300 | 150 to 158; 152 to 157 | 72; 66 |
+| `--hosts 64 --services 3 --rate 5000 --seconds 8 --hottest-rate 5`, a pause of 1.5 s and a cut of two hosts | 2,300, 1,970, 2,110; 2,020, 2,280, 2,040 | 177 to 180; 178 to 180 | 54; 48 |
+
+In the last row, the bystanders' p99 in their worst second was 144, 127 and 129 ms before, and 117, 122 and 124 after. So 64 hosts are too few for a storm of news.
+The second row may be worse than before: two of its three runs are above the earlier range. We have not looked for a cause.
