@@ -21,7 +21,7 @@ An independent check of `e345223c`, in a development build. Up to three clusters
 | the audit's scenario | |
 | --- | --- |
 | `fleet_power_loss_without_proofs`, `doomed_readers`, `cycles_beside_cut_links` | pass |
-| `birth_hosts_lost` | **Failed** at a load average of 57: 21 locks seemed late, since their probes waited about 5 s to begin, and 1,851 honest transactions did not commit. One run of that seed on the idle machine passed |
+| `birth_hosts_lost` | **Failed** at a load average of 57: 21 locks seemed late, since their probes waited about 5 s to begin, and 1,851 honest transactions did not commit. One run of that seed on the idle machine kept every rule, but missed at least two goals: bystanders' worst p99 was 222 ms (50), and a paused host's callers had an answer after 2.1 s (1) |
 | `fences_go_through_relays`, `two_bad_disks` | **Failed** on [the needless veto](bugs/late-joining-call-clashes-with-an-earlier-one.md), and on one fault that landed late |
 | `storm_12_with_6_replicas` | **Failed** `faults_are_real`, probably since a kill came late |
 
