@@ -9,7 +9,7 @@ No seed was swapped, and no passing test became an expected failure. The last co
 | A snapshot's read counts as hearing of a commit, **after a seed had failed** | Only the snapshot had read that commit | As strict on every host that was not removed. The seed now passes under both judges, so its cause is unconfirmed |
 | The simulator allows a refusal at an empty queue | [Stuck holders](stuck-holders.md) | It was too loose. It now also needs a conflicting holder, and an owner that can yield |
 | The history checker times a plan's wait for a lock from its admission, **after three runs had failed** | [Until then it waits for no lock](bugs/checker-takes-admission-for-a-lock-wait.md) | As strict: the limit is the same, and other transactions were always judged so |
-| The simulator's truth knows of remote owners | [Another birth host](migration.md) | None |
+| The simulator's truth knows of remote owners. If such an owner's machine is reverted, the reasons of its aborts are not judged | [Another birth host](migration.md) | Only a quick reading: the allowances need a remote owner, and the owner's changes need a new mix |
 | Three tests expected a second process of one name to give up | It now waits, and takes over | Their replacements are as strict |
 | The two fleets of `a_move_to_another_cluster_…` start in turn, **after it had failed** | Each start blocks the test's only thread, so the other's connection timed out | No assertion or limit changed |
 | The body of `no_snapshot_is_a_mix_or_stale_while_hosts_fail` became a function that two new tests share | | None |
