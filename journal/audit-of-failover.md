@@ -1,7 +1,7 @@
 # The audit of failover, the roll call, rolling upgrades and the gateway
 
 ## The problem
-These had been tested only by their authors. [P113 to P125](../docs/promises.md) list what the documents promise of them.
+These had been tested only by their authors. [P113 to P125](../dev/audit/promises.md) list what the documents promise of them.
 
 ## How a service that moves is judged
 | option | verdict |

@@ -20,7 +20,7 @@ These runs had release builds of `a2bdb6de`. Later commits change only tests and
 **Not run:** the test suite on two cores, and five times beside a load; the fuzzer; the models' largest bounds; anything on more than one machine.
 
 ## The audit
-It had seed 42, four clusters at a time and the default settings, and recorded 1,601,499 tries, 914,085 commits and 6,762 faults. Of the 125 [saved promises](../docs/promises.md) it calls 74 held and 34 broken, and leaves 17 open.
+It had seed 42, four clusters at a time and the default settings, and recorded 1,601,499 tries, 914,085 commits and 6,762 faults. Of the 125 [saved promises](../dev/audit/promises.md) it calls 74 held and 34 broken, and leaves 17 open.
 No owner was shown a mix, no victim was false, and no backup was inconsistent.
 
 | scenarios | what failed |

@@ -1,6 +1,6 @@
 # The checks of the promises
 
-[The saved list](../docs/promises.md) is checked from outside by somebody who wrote none of the fixes. Every run is here, the failing ones too.
+[The saved list](../dev/audit/promises.md) is checked from outside by somebody who wrote none of the fixes. Every run is here, the failing ones too.
 
 ```sh
 sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give a verdict for each number

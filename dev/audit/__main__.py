@@ -5,7 +5,7 @@
 
 It shares no code with Amalgam or `amalgam check`. It wants about 12 idle cores, exits with 1 if a rule was broken, known issues apart, and
 keeps the trace and the history. dev/README.md says which rule holds which promise, and the last lines give a
-verdict for each number of docs/promises.md. Run it as root, or the scenarios that mount disks and cut links are left out.
+verdict for each number of dev/audit/promises.md. Run it as root, or the scenarios that mount disks and cut links are left out.
 """
 
 import argparse

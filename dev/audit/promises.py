@@ -1,4 +1,4 @@
-"""A verdict for each number of docs/promises.md: the scenarios that try it, and the rules that judge it there.
+"""A verdict for each number of dev/audit/promises.md: the scenarios that try it, and the rules that judge it there.
 
 "held" means only that these rules found nothing in these scenarios. Few promises are tried in all that they say.
 "unproved" means that they found nothing, but that the runs lacked something which the promise is about.

@@ -338,7 +338,7 @@ class Rules(unittest.TestCase):
         self.assertEqual({rule.__name__ for rule in RULES} - listed, set())
 
     def test_every_saved_promise_has_a_verdict(self):
-        page = (Path(__file__).parents[2] / "docs/promises.md").read_text()
+        page = (Path(__file__).parents[2] / "dev/audit/promises.md").read_text()
         saved = {int(number) for number in re.findall(r"^\| P(\d+) \|", page, flags=re.M)}
         self.assertEqual(saved, set(range(1, promises.COUNT + 1)))
         verdicts = Verdicts()

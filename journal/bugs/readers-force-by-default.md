@@ -12,7 +12,7 @@ Found by an independent check.
 ## How it showed
 With the defaults, a transaction that changes nothing waits for fsyncs on every host that it reads. One that read a key on each of two other hosts cost five forces, and none with `machines_are_never_set_back`.
 
-An independent check counted them, since [the saved promises](../../docs/promises.md) say that reads force nothing (P51).
+An independent check counted them, since [the saved promises](../../dev/audit/promises.md) say that reads force nothing (P51).
 
 ## The cause
 It is the price of [pledges](set-back-forgets-what-was-not-logged.md). A reply promises that its locks stand, and a machine that is set back must not forget that. A wrong answer was the worse bug, so that fix stays.
