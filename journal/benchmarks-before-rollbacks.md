@@ -10,7 +10,7 @@ five minutes, but miss that target with a p99 of 197 ms. 1,000 hosts at that rat
 
 ## Machine and method
 32-core virtual machines (AMD EPYC, one ext4 disk) that ran nothing else. All hosts share the cores and the disk. Settings are
-the defaults: TLS, four replicas, real fsync, the detector on. Traffic is the [standard mix](../docs/traces.md), and latency runs from
+the defaults: TLS, four replicas, real fsync, the detector on. Traffic is the [standard mix](../dev/traces.md), and latency runs from
 when a transaction was due until its owner heard "committed", retries included. Most runs last 3 to 10 s, so they say little
 about rare stalls. Times are in ms. The hypervisor withheld at most 2% of the CPU. The checker passed every history.
 
@@ -138,7 +138,7 @@ p99 of 15, 13 and 17. A transaction takes 44 socket writes there, since hosts se
 | against one copy | Each call goes by way of two daemons, in order they come one after another, and the force is on three disks | Fewer hops for a call; [`begin` without an answer](time-line.md#the-choice) |
 
 ## Many machines
-VMs of 8 cores, each with four hosts of 30 services at 600 a second, and [the bare pattern](../docs/traces.md#a-whole-series) before and after. Builds are release builds. *Withheld* is
+VMs of 8 cores, each with four hosts of 30 services at 600 a second, and [the bare pattern](../dev/traces.md#a-whole-series) before and after. Builds are release builds. *Withheld* is
 the share of their time that the hypervisor kept, on average and from the worst machine. It changes from one set of VMs to the next, and moves p99 more than most changes to the code do.
 
 ```sh

@@ -31,7 +31,7 @@ The rows without a name in brackets ran `amalgam bench` for 5 s at 40 hosts and 
 The journal also has first figures, from a busy machine, for [counters](counters.md), [scans](store-scans.md), [Python](python-store.md), [PostgreSQL](postgres-speed.md) and [backups](backups.md).
 
 ## 0.2.0 on many machines
-**Every target for many machines is missed, or was not run.** These are single runs of [`scripts/series`](../docs/traces.md#a-whole-series) on 100 virtual machines of 8 cores, with release builds and the default settings.
+**Every target for many machines is missed, or was not run.** These are single runs of [`scripts/series`](../dev/traces.md#a-whole-series) on 100 virtual machines of 8 cores, with release builds and the default settings.
 The hypervisor withheld 10 to 13% of the CPU on average, and over half on the worst machine. The bare pattern had a p99 of 40 to 62 ms.
 Twelve such machines already jam on the standard mix, and so does a model of the protocol in C. So these runs have cooler keys or counters.
 

@@ -8,7 +8,7 @@ Twice the load does not bring it down, but [one overrun key](#too-much-load) did
 
 ## Machine and method
 32-core virtual machines (AMD EPYC, one ext4 disk) that ran nothing else. All hosts share the cores and the disk. Settings are
-the defaults: TLS, four replicas, real fsync, the detector on. Traffic is the [standard mix](../docs/traces.md), and latency runs from
+the defaults: TLS, four replicas, real fsync, the detector on. Traffic is the [standard mix](../dev/traces.md), and latency runs from
 when a transaction was due until its owner heard "committed", retries included. Most runs last 3 to 10 s, so they say little
 about rare stalls. Times are in ms. **A percentage in brackets is the CPU that the hypervisor withheld**, where it was over 1%.
 The checker passed every run that ended. "Packets" are socket writes; the kernel sends about a fifth more TCP segments, and `bench` now reports both.
@@ -186,7 +186,7 @@ machines goes through tunnels that use their own cores, and their processors dif
 runs**, and all but one last 6 to 26 s. Each draw of machines is different, so compare figures only within a section.
 
 ### Against the bare pattern, on 16 VMs of 8 cores
-64 hosts at 9,600 a second, in turn with [the bare pattern](../docs/traces.md#a-whole-series), for 20 and 8 s. Everything committed, and every history passed the checker.
+64 hosts at 9,600 a second, in turn with [the bare pattern](../dev/traces.md#a-whole-series), for 20 and 8 s. Everything committed, and every history passed the checker.
 
 ```sh
 scripts/series $INDEX $MACHINES /var/tmp/series --rounds 3 --lab ./amalgam 'ad7c76d: ./amalgam-ad7c76d'
@@ -258,7 +258,7 @@ by 4 to 28%, and lengthened its p99.
 ### Before that, on smaller machines that were short of CPU
 VMs of 4 cores, at `047a941`. In every run about a quarter of them lost between a fifth of a core and two cores to the
 hypervisor, and which ones kept changing. So these show how Amalgam degrades, and cannot be compared with the older runs
-below. On each machine it was ([traces.md](../docs/traces.md#on-several-machines) has the rest)
+below. On each machine it was ([traces.md](../dev/traces.md#on-several-machines) has the rest)
 
 ```sh
 amalgam bench --hosts 392 --services 30 --rate 58800 --seconds 10 --warm-up 3 --retries 5 \
@@ -331,7 +331,7 @@ One run before `69d46b5` did not: in [a jam](stalls.md) a cycle stood for over 3
 From before [shorter queues and learners](hot-locks.md). `--pin` then meant two cores.
 
 16 VMs of 8 cores, with 64 hosts of 30 services at 9,600 a second. Release builds of `2249f4d` and `ad7c76d` ran in turn for 12 s each, with
-[the bare pattern](../docs/traces.md#a-whole-series) between them. The hypervisor withheld 4 to 10% of their time, and up to 29% from the worst machine. The checker passed every history.
+[the bare pattern](../dev/traces.md#a-whole-series) between them. The hypervisor withheld 4 to 10% of their time, and up to 29% from the worst machine. The checker passed every history.
 
 ```sh
 scripts/series INDEX MACHINES /var/tmp/series --rounds 3 --seed 11 --seconds 12 --warm-up 4 --bare-seconds 4 \

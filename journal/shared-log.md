@@ -1,6 +1,6 @@
 # The shared log
 
-The format is in `docs/log-format.md`. This page says why.
+The format is in `crates/log/FORMAT.md`. This page says why.
 
 ## Files that are written in full, and reused
 A force into a growing file also commits the file system's journal. 1,000 writes of 4,000 bytes, each followed by

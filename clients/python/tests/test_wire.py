@@ -54,7 +54,7 @@ def compare(ours: Any, theirs: Any, seen: set[str]) -> None:
 
 
 def test_the_proto_files_have_only_gained_optional_things(current: DescriptorPool) -> None:
-    """Anything else breaks clients, and needs a new version: see docs/protocol.md."""
+    """Anything else breaks clients, and needs a new version: see crates/wire/README.md."""
     seen: set[str] = set()
     for frame in (local.RequestFrame.DESCRIPTOR, local.NoticeFrame.DESCRIPTOR):
         compare(frame, current.FindMessageTypeByName(frame.full_name), seen)
