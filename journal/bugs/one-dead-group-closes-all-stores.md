@@ -24,5 +24,13 @@ In one history the silent group has committed a write to any key of the store, j
 Forcing each vote in its own group would end this wait. In the simulator, with 24 hosts and round trips and fsyncs of 1 ms, that took p50 from 6.9 to 11.6 ms, and fsyncs from 4.0 to 9.4 a transaction.
 That is too dear for a wait that loses nothing. [The guarantees](../../docs/guarantees.md#when-a-restart-waits) state it.
 
+These are the odds for copysets of six, if hosts fail to boot independently:
+
+| hosts | each stays down with | stores wait until an operator vouches | they wait even then |
+| --- | --- | --- | --- |
+| 12 | 1% | 0.3% | 0.004% |
+| 400 | 1% | 9% | 0.13% |
+| 400 | 2% | 31% | 1% |
+
 ## Tests
 `after_a_power_loss_a_store_waits_for_every_group` and `after_a_power_loss_a_store_opens_whole_once_every_group_is_back`. The audit's `a_restart_waits_for_nobody` is expected to fail.
