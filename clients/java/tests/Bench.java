@@ -11,7 +11,7 @@ import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
 import org.mariadb.jdbc.MariaDbXid;
 
-/** Times the Java owner beside Rust's, the gateway and plain XA. See docs/java.md. */
+/** Times the Java owner beside Rust's, the gateway and plain XA. See ../README.md. */
 final class Bench {
   private static final int KEYS = 1000;
   private static final int SECONDS = 3;
