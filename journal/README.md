@@ -208,6 +208,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | entry | question | answer |
 | --- | --- | --- |
 | [Bugs](bugs/README.md) | What was wrong, and what found it? | An index of their files. [Earlier ones](earlier-bugs.md) have a line each |
+| [Earlier releases](earlier-releases.md) | What did 0.2.0 and 0.3.0 change? | Their notes, with every upgrade step |
 | [Crates and lists](crates-and-lists.md) | What slowed every change? | Parts that shared a crate, and lists of bugs that were kept by hand |
 | [The simulator](simulator.md) | What runs under a seed, and who judges it? | The real state machines, judged by what everybody heard |
 | [Rollbacks in the simulator](reverts-in-the-simulator.md) | How is a whole machine rolled back under a seed? | With its daemon, disk, servers and owners. What owners heard in either history counts |
