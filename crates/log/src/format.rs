@@ -1,4 +1,4 @@
-//! The bytes of a segment: a label, then frames, then a seal. `docs/log-format.md` draws them.
+//! The bytes of a segment: a label, then frames, then a seal. `FORMAT.md` draws them.
 
 use bytes::{Buf, BufMut};
 use crc32c::crc32c;

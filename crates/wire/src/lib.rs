@@ -87,7 +87,7 @@ impl SessionId {
 /// The number of a record among those of its server, from 0.
 pub type Lsn = u64;
 
-/// The version of the local protocol. `docs/protocol.md` says when it must change.
+/// The version of the local protocol. `crates/wire/README.md` says when it must change.
 pub const VERSION: u32 = 1;
 
 /// The latest version of what daemons send each other and write to their logs, which no client sees.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// What to send, and when; see docs/traces.md
+    /// What to send, and when; see dev/traces.md
     trace: PathBuf,
     /// Where to write what was sent and what came back
     #[arg(long, value_name = "FILE", required_unless_present = "hosts_only")]

@@ -1,6 +1,6 @@
 //! A trace says what to send to a cluster, and when: a [`Header`], then [`Event`]s in order of time,
 //! one JSON object a line. It knows nothing of how the system is built, so the same trace runs against
-//! a peer. `docs/traces.md` is the reference.
+//! a peer. `dev/traces.md` is the reference.
 
 mod fault;
 mod file;
