@@ -105,10 +105,44 @@ def told(attempt):
     return attempt.get("resolved_us", inf) if attempt["outcome"] == "unknown" else attempt["end_us"]
 
 
+def asked(attempt: dict) -> float:
+    """When the owner asked to commit. A plan does so with its calls."""
+    if attempt.get("plan"):
+        return min((op["sent_us"] for op in attempt["ops"]), default=attempt["begin_us"])
+    return attempt.get("commit_us", inf)
+
+
+def name_standbys(lines: list) -> list:
+    """Gives the standbys and moves of `amalgam replay` in the form in which the audit's own driver notes them."""
+    header = lines[0]
+    sizes = {index: each["standbys"] + 1 for index, each in enumerate(header["services"]) if each.get("standbys")} if header else {}
+    if not sizes:
+        return lines
+    lists = [(index, [*range(header["hosts"])][first : first + size]) for index, size in sizes.items() for first in range(0, header["hosts"], size)]
+    named = [{"name": f"{index}@{hosts[0]}", "service": index, "hosts": hosts} for index, hosts in lists]
+
+    def renamed(move: dict) -> dict:
+        [to] = move["hosts"]
+        service = next(each for each in named if each["service"] == move["service"] and to in each["hosts"])
+        return {field: value for field, value in (move | service | {"to": to}).items() if field != "service"}
+
+    return [header | {"named": named}, *(renamed(line) if line.get("fault") == "move" else line for line in lines[1:])]
+
+
 def every_step(steps):
     for step in steps:
         yield step
         yield from every_step(step.get("steps", step.get("then", [])))
+
+
+def own_steps(steps: list[dict]) -> list[dict]:
+    """The calls and sleeps of the owner itself."""
+    return [each for step in steps for each in (own_steps(step["steps"]) if "steps" in step else [step])]
+
+
+def is_one_request(plan: dict) -> bool:
+    """Whether a trace's transaction is sent as what the manual calls a plan."""
+    return bool(plan.get("plan")) and plan.get("end", "commit") == "commit" and all("key" in step for step in own_steps(plan["steps"]))
 
 
 def find_cycle(edges):
@@ -133,7 +167,7 @@ def find_cycle(edges):
 class Record:
     def __init__(self, trace, history, landing=LANDING):
         """The trace may be None. `skew` is how far the times of two attempts may be apart at one instant."""
-        trace = trace or [None]
+        trace, history = name_standbys(trace or [None]), name_standbys(history)
         self.trace_header, self.header = trace[0], history[0]
         self.skew = self.header.get("clock_error_us", 0)
         self.landing = landing + self.skew
@@ -155,8 +189,17 @@ class Record:
             self.tries[attempt["id"]].append(attempt)
         reverted = {host for fault in self.faults if fault["fault"] == "revert" for host in fault["hosts"]}
         for attempt in self.attempts if reverted else ():
-            if "txn" in attempt and attempt["from"] in reverted:
+            if "txn" in attempt and self.birth(attempt) in reverted:
                 self.by_txn[attempt["txn"]].append(attempt)
+
+    def birth(self, attempt: dict) -> int:
+        """The host whose log decides it, which is the first number of its id. `from` is its owner's host."""
+        if "txn" in attempt:
+            return int(attempt["txn"].partition(".")[0])
+        return self.plans.get(attempt["id"], {}).get("birth", attempt["from"])
+
+    def homes(self, attempt: dict) -> set[int]:
+        return {attempt["from"], self.birth(attempt)}
 
     def namesakes(self, attempt):
         """All attempts with its id, itself included. A machine that was reverted may use an id twice, although only one owner is shown it."""
@@ -173,7 +216,7 @@ class Record:
         else:
             earlier = (each for each in self.tries[attempt["id"]] if each["try"] < attempt["try"])
             steps = attempt["ops"] or [op for each in earlier for op in each["ops"]]
-        return {attempt["from"]} | {host for step in steps if "host" in step for host in self.places_for(attempt, cell(step))}
+        return self.homes(attempt) | {host for step in steps if "host" in step for host in self.places_for(attempt, cell(step))}
 
     def places_for(self, attempt: dict, address: tuple) -> list[int]:
         """The hosts that may have served a cell to the attempt, without the standbys that are known to have been idle.

@@ -1,9 +1,11 @@
 """Each scenario turns a seed into a trace. `groups(hosts)` says who would guard whom in a cluster of that size."""
 
+import ways
 from lures import lure
 from record import MS, SECOND
 from traffic import (
     RECOVERABLE,
+    SERVICES,
     VOLATILE,
     Trace,
     add,
@@ -704,6 +706,43 @@ def guardians_move_in_a_storm(seed, groups):
     return trace
 
 
+@scenario
+def plans_in_a_storm(seed, groups):
+    trace = Trace(seed, 6, 17, replicas=6, needs={"plans": 1000, "remote owners": 300})
+    mixed_load(trace, 600)
+    ways.as_plans(trace, 0.7)
+    ways.born_elsewhere(trace, 0.2)
+    storms(trace, 8)
+    return trace
+
+
+@scenario
+def remote_owners_in_a_storm(seed, groups):
+    """Also the link between an owner and its birth host is cut."""
+    trace = Trace(seed, 8, 17, needs={"remote owners": 1000})
+    mixed_load(trace, 600)
+    ways.born_elsewhere(trace, 0.9)
+    storms(trace, 6)
+    for at in range(4 * SECOND, trace.length, 6 * SECOND):
+        trace.fault("cut_link", at, trace.random.sample(trace.hosts, 2), 1500 * MS)
+    return trace
+
+
+@scenario
+def early_locks_in_hail(seed, groups):
+    """Slow disks keep many plans behind each other when their hot key's host, or one of theirs, is hit."""
+    needs = {"plans": 1000, "plans that moved": 300, "plans that followed an abort": 1}
+    trace = Trace(seed, 6, 15, services=ways.with_early_locks(SERVICES), needs=needs)
+    trace.fault("slow_disk", 0, trace.hosts, fsync_us=5 * MS)
+    hot = ways.hot_plans(trace, 600, keys=2)
+    for at in trace.arrivals(1):
+        kind = trace.random.choice(["power_loss", "kill_manager", "kill_service", "cut", "pause"])
+        host = trace.random.choice([trace.random.choice(hot), trace.random.choice(trace.hosts)])
+        strike(trace, kind, at, [host], trace.random.uniform(10 * MS, 300 * MS))
+    roll_call(trace)
+    return trace
+
+
 def add_storm(hosts, seconds, rate, faults_each, replicas=None, **options):
     def make(seed, groups):
         trace = Trace(seed, hosts, seconds, replicas=replicas or min(4, hosts))
@@ -736,6 +775,7 @@ for each in (
     "healthy_contention cycles cycles_across_a_partition birth_hosts_lost no_majority fleet_power_loss bad_disks participants_forget"
     " birth_host_and_participant_lost readers_outlive_their_locks restarts_in_doubt forgotten_locks doomed_readers"
     " volatile_only hail guardians_move_in_a_storm storm_12_with_6_replicas"
+    " plans_in_a_storm remote_owners_in_a_storm early_locks_in_hail"
 ).split():
     play_without_proofs(each)
 # A host that has crashed now waits for the silent one's group, so fewer rounds lose a lock.

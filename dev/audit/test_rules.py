@@ -197,6 +197,67 @@ def order(story, answers, *effects):
     story.history.append({"order": "tea", "answers": answers, "effects": [saw(*each) for each in effects]})
 
 
+def plan(story, id, begin, end, ops, abort=None, **fields):
+    """Its calls are sent together, and it has no `commit_us`."""
+    story.run(id, begin, end, ops, abort, plan=True)
+    story.history[-1].pop("commit_us", None)
+    story.history[-1].update({"plan": True, "txn": f"0.1.{id}", "admitted_us": begin * MS} | fields)
+
+
+def ends_as(story, cell, writer, value):
+    story.history[:] = [line for line in story.history if line is not story.finals.get(cell)]
+    story.finals[cell] = {"final": dict(zip(("host", "service", "key"), cell)), "saw": saw(writer, value)}
+    story.history.append(story.finals[cell])
+
+
+def blind_plan(story, id=13, begin=5000, value=-2):
+    """It adds 2 to A, and commits without its replies."""
+    beside(story, "cut", [0], at_s=5, for_us=MS)
+    plan(story, id, begin, begin + 10, [(add(A, 2), begin)], outcome="unknown", resolved="committed", resolved_us=(begin + 20) * MS)
+    ends_as(story, A, f"{id}.0", value)
+
+
+def two_blind_plans(story, value=0):
+    blind_plan(story)
+    blind_plan(story, 14, 5005, value)
+
+
+def early_conflict(story, early_locks=True, begin=5000, detail="it took a lock early from a plan that has not committed"):
+    """Plan 13 times out, and plan 14 was behind it."""
+    for header in (story.trace[0], story.history[0]):
+        header["services"] = [service | {"early_locks": early_locks} for service in SERVICES]
+    plan(story, 13, 5000, 5010, [(add(A, 1), 5000)], {"reason": "timeout"})
+    story.trace[-1]["timeout_ms"] = 10
+    plan(story, 14, begin, begin + 10, [(add(A, 1), begin)], {"reason": "conflict", "detail": detail})
+
+
+def early_sight(story, early_locks=True, **fields):
+    early_conflict(story, early_locks)
+    story.history.append({"shown_to": "14.0", "sights": [(A, saw("13.0", -3))], **fields})
+
+
+def snapshot(story, begin, *sights):
+    """It reads long after all writers have ended."""
+    story.run(13, begin, 5010, [(read(cell), 5001, 5002, writer, value) for cell, writer, value in sights])
+    story.history[-1]["snapshot"] = True
+    story.trace[-1]["steps"] = [at_once(story.trace[-1]["steps"])]
+
+
+def remote_owner_hears_late(story, *paused):
+    """Its owner is on host 0, and it is born on host 4, of another group."""
+    heard_late(story, txn="4.1.1")
+    story.history[0].update(hosts=8, replica_groups=[[0, 1, 2, 3]] * 4 + [[4, 5, 6, 7]] * 4)
+    beside(story, "pause", list(paused), at_s=3)
+
+
+def with_a_list(story, others, step, abort=None, *answer):
+    """For a service that the rest of the story does not use."""
+    for header in (story.trace[0], story.history[0]):
+        header["services"] = [*SERVICES, SERVICES[0] | {"others": others}]
+    story.run(13, 9000, 9010, [(step, 9001, *answer)], abort)
+
+
+LISTED, REFUSED = (1, 3, "l"), {"reason": "vetoed", "detail": "root of host 0 may not call it"}
 EVENTS = (13, 0, "a"), (13, 1, "b"), (14, 0, "c"), (14, 1, "d")
 
 DOCTORINGS = [
@@ -306,6 +367,31 @@ DOCTORINGS = [
     ("closed_hosts_stay_closed", lambda story: close(story, "drain", 0)),
     ("closed_hosts_stay_closed", lambda story: close(story, "remove", 1)),
     ("expectations_are_met", lambda story: story.history.append({"expect": "x", "at_us": 0, "wanted": 0, "got": 1})),
+    ("only_commits_are_seen", lambda story: (blind_plan(story), story.history[-2].update(resolved="aborted"))),
+    ("only_commits_are_seen", lambda story: (blind_plan(story), story.sees(3, 0, "13.0", -2))),
+    ("blind_writes_count", lambda story: (blind_plan(story), ends_as(story, A, "3.0", -4))),
+    ("blind_writes_count", lambda story: blind_plan(story, value=0)),
+    ("blind_writes_count", lambda story: two_blind_plans(story, value=-2)),
+    ("blind_writes_count", lambda story: (two_blind_plans(story), story.run(15, 6000, 6010, [(read(A), 6001, 6002, "3.0", -4)]))),
+    ("reads_are_fresh", lambda story: (blind_plan(story), story.run(15, 6000, 6010, [(read(A), 6001, 6002, "3.0", -4)]))),
+    ("nobody_yields", lambda story: early_conflict(story, early_locks=False)),
+    ("nobody_yields", lambda story: early_conflict(story, begin=6000)),
+    ("nobody_yields", lambda story: early_conflict(story, detail="it yields")),
+    ("nobody_yields", lambda story: (early_conflict(story), story.history[-2].pop("plan"))),
+    ("no_handler_sees_a_mix", lambda story: early_sight(story, early_locks=False)),
+    ("no_handler_sees_a_mix", lambda story: early_sight(story, confirmed_us=5005 * MS)),
+    ("no_handler_sees_a_mix", lambda story: early_sight(story, sights=[(B, saw("1.0", 5)), (A, saw("13.0", -3))])),
+    ("decided_in_5_s", lambda story: plan(story, 13, 5000, 10_010, [(read(R), 5000, 10_010, None, 0)])),
+    ("decided_in_5_s", lambda story: (blind_plan(story), story.history[-2].update(resolved_us=10_011 * MS))),
+    ("decided_in_5_s", lambda story: remote_owner_hears_late(story, 1, 2)),
+    ("fields_agree", lambda story: story.history[1].update(txn="2.1.1")),
+    ("reads_are_fresh", lambda story: snapshot(story, 60, (A, "1.0", -5))),
+    ("strictly_serializable", lambda story: snapshot(story, 0, (A, "1.0", -5), (B, None, 0))),
+    ("rights_are_kept", lambda story: with_a_list(story, "read", add(LISTED, 1), None, 9002, None, 0)),
+    ("rights_are_kept", lambda story: with_a_list(story, "read", read(LISTED, add(B, 1)), None, 9002, None, 0)),
+    ("rights_are_kept", lambda story: with_a_list(story, "none", read(LISTED), REFUSED, 9002, None, 0)),
+    ("nobody_is_refused_wrongly", lambda story: with_a_list(story, "read", read(LISTED), REFUSED)),
+    ("nobody_is_refused_wrongly", lambda story: with_a_list(story, "none", read(B, add(LISTED, 1)), REFUSED)),
     ("enough_happened", lambda story: story.history[0].update(needs={"deadlocks": 2})),
 ]
 
@@ -322,6 +408,46 @@ class Rules(unittest.TestCase):
         deliver(story, *EVENTS[:3], *EVENTS)
         order(story, ["y", "y"], ("y", 1), ("y", 1))
         self.assertEqual(story.broken_rules(), {})
+
+    def test_what_plans_snapshots_and_lists_of_callers_allow_passes(self):
+        for index, sound in enumerate([
+            blind_plan,
+            two_blind_plans,
+            early_conflict,
+            early_sight,
+            lambda story: snapshot(story, 35, (A, "1.0", -5), (B, "1.0", 5)),
+            lambda story: with_a_list(story, "none", read(LISTED), REFUSED),
+            lambda story: with_a_list(story, "read", read(LISTED), None, 9002, None, 0),
+        ]):
+            with self.subTest(index=index):
+                sound(story := Story())
+                self.assertEqual(story.broken_rules(), {})
+
+    def test_a_decision_waits_for_the_group_of_its_birth_host(self):
+        remote_owner_hears_late(story := Story(), 5, 6)
+        self.assertNotIn("decided_in_5_s", story.broken_rules())
+
+    def test_a_plan_is_not_late_while_it_may_wait_for_a_lock(self):
+        story = Story()
+        story.run(13, 4900, 9000, [(add(R, 1), 4901, 4902, None, 0)], {"reason": "requested"}, end="abort")
+        plan(story, 14, 5000, 10_010, [(read(R), 5000, 10_010, None, 0)])
+        self.assertNotIn("decided_in_5_s", story.broken_rules())
+
+    def test_a_replayed_move_excuses_the_callers_of_its_service_for_a_while(self):
+        for at_ms, is_excused in ((1100, True), (-9000, False)):
+            story = Story()
+            story.aborts(9, "failure")
+            story.history[9]["from"] = 1
+            story.history[0]["services"] = [SERVICES[0], SERVICES[1] | {"standbys": 1}, SERVICES[2]]
+            story.history.append({"fault": "move", "at_us": at_ms * MS, "for_us": MS, "hosts": [0], "service": 1})
+            self.assertEqual("no_false_alarm" not in story.broken_rules(), is_excused)
+
+    def test_the_needless_veto_of_a_late_call_is_reported_as_its_known_issue(self):
+        for steps, is_known in (([read(B, add(A, 1)), at_once([read(P), read(R, read(A))])], True), ([read(B, add(A, 1)), read(R, read(A))], False)):
+            story = Story()
+            story.run(13, 9000, 9010, [], {"reason": "vetoed", "detail": 'two parallel calls both lead to "a"'}, steps=steps)
+            self.assertIn("no_false_alarm", story.broken_rules())
+            self.assertEqual("no_false_alarm" not in new_findings(story), is_known)
 
     def test_each_doctored_history_fails(self):
         for index, (rule, doctor) in enumerate(DOCTORINGS):

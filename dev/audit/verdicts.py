@@ -8,7 +8,7 @@ from rules import form
 PROMISES = {
     "1. All or nothing, durably": (
         ["commits", "commits just before a crash"],
-        "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance volatile_state_dies"
+        "only_commits_are_seen values_add_up no_update_is_lost commits_last blind_writes_count books_balance volatile_state_dies"
         " outcomes_are_remembered written_cells_have_finals",
     ),
     "   No owner is shown a mix": (
@@ -28,6 +28,10 @@ PROMISES = {
         "reads_are_fresh commits_see_their_own_writes strictly_serializable old_copies_tell_nothing_stale"
         " commits_kept_their_locks",
     ),
+    "Plans keep all five": (["plans", "plans that lost their replies", "plans that moved", "plans that followed an abort"], "blind_writes_count"),
+    "So do remote owners": (["remote owners"], "strictly_serializable"),
+    "A snapshot is one state": (["snapshots", "overtaken snapshots"], "strictly_serializable no_owner_sees_a_mix reads_are_fresh"),
+    "Lists of callers hold": (["refused callers"], "rights_are_kept nobody_is_refused_wrongly"),
     "Checkpoints keep their locks": (["heirs"], "heirs_keep_locks"),
     "A backup is one state": (
         ["restores", "restores that guardians supplied"],
@@ -86,10 +90,12 @@ KNOWN_ISSUES = {
     },
 }
 
-# Any scenario with a rollback may meet these by chance. They fail no run, but count against their promises.
+# Any scenario may meet these by chance. They fail no run, but count against their promises.
 KNOWN_BY_CHANCE = {
     # journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
     "no_handler_sees_a_mix": r"on or below a reverted machine, .*",
+    # journal/bugs/late-joining-call-clashes-with-an-earlier-one.md
+    "no_false_alarm": r"after a call that had returned, .*",
 }
 
 

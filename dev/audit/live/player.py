@@ -6,9 +6,10 @@ import itertools
 import random
 
 import amalgam
-from record import SECOND, cell, committed, name, places
+from record import SECOND, cell, committed, is_one_request, name, places
 from traffic import add, read
 
+from .one_request import run_plan, with_ways_of
 from .recording import Abandon, Recording, ending
 from .rejections import in_python, in_rust
 from .steps import Steps, Unreachable, accepted_forgeries
@@ -101,7 +102,11 @@ class Player:
             host = own_link() if plan.keys() & {"timeout_ms", "end", "changes_hands"} else self.link(socket)
             if plan.get("by_gateway"):
                 host = self.cluster.machines[plan["from"]].gateway
+            host = with_ways_of(plan, host, self.cluster.services, attempt)
             try:
+                if is_one_request(plan):
+                    await run_plan(self, host, plan, attempt)
+                    return attempt
                 async with contextlib.AsyncExitStack() as block:
                     tx = await block.enter_async_context(host.transaction())
                     self.note_id(attempt, tx)
@@ -142,8 +147,9 @@ class Player:
                 attempt.update(outcome="aborted", reason="requested")
             except (amalgam.Error, Unreachable) as error:
                 attempt.update(outcome="aborted", reason="failure", detail=repr(error))
-            attempt["end_us"] = self.now()
-        self.note_old_copy(attempt, socket)
+            finally:
+                attempt["end_us"] = self.now()
+                self.note_old_copy(attempt, socket)
         return attempt
 
     async def ask(self, attempt, patience, takes_unknown=False):

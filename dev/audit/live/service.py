@@ -64,5 +64,5 @@ async def app(scope, receive, send):
     await send({"type": "http.response.body", "body": reply.encode()})
 
 
-door = store.door(me["name"], handle, recoverable=me["state"] == "recoverable", socket=socket)
+door = store.door(me["name"], handle, recoverable=me["state"] == "recoverable", early_locks=me.get("early_locks", False), socket=socket)
 uvicorn.run(Join(app, door), uds=f"{root}/{host}.{me['name']}.http", log_level="critical", timeout_keep_alive=600)

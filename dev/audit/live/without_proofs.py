@@ -3,7 +3,7 @@
 import asyncio
 from typing import Any
 
-from . import backups, failover, hazards, lost_memory, six_replicas, store_features  # noqa: F401
+from . import backups, failover, hazards, lost_memory, plans_and_snapshots, six_replicas, store_features  # noqa: F401
 from .scenarios import KILLS, SCENARIOS, hail, scenario
 
 PLAYED_AGAIN = [
@@ -20,9 +20,13 @@ PLAYED_AGAIN = [
     "memory_is_lost_while_guardians_move",
     "memory_is_lost_with_a_disk",
     "memory_is_lost_with_stores",
+    "plans_and_snapshots_amid_moves",
+    "plans_and_snapshots_in_python",
+    "plans_and_snapshots_under_kills",
     "postgres_under_kills",
     "python_hears_late",
     "python_under_kills",
+    "rights_under_kills",
     "store_under_kills",
 ]
 

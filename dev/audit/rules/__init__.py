@@ -1,8 +1,8 @@
 """The promises. A rule is a function of a `Record` that yields one sentence for each violation."""
 
-from . import backups, cells, deadlocks, form, long_work, operations, progress, store, views
+from . import backups, cells, deadlocks, form, long_work, operations, progress, rights, store, views
 
-RULES = [rule for part in (form, cells, views, deadlocks, progress, long_work, operations, backups, store) for rule in part.RULES]
+RULES = [rule for part in (form, cells, views, deadlocks, progress, long_work, operations, backups, store, rights) for rule in part.RULES]
 
 
 def rules_for(record):

@@ -4,10 +4,9 @@ A cell's commits form a chain, so its restored version tells which of them the c
 """
 
 from collections.abc import Iterator
-from math import inf
 from typing import Any
 
-from record import cell, committed, name, told
+from record import asked, cell, committed, name, told
 
 
 def versions_of(record: Any) -> dict[Any, dict[str, Any]]:
@@ -61,7 +60,7 @@ def cuts_match_their_times(record: Any) -> Iterator[str]:
             if told(record.by_name[who]) < cut["time_us"]:
                 yield f"cut {cut['cut']} of {cut['time_us']} lacks {who}, which had committed"
         for who in sorted(has):
-            if record.by_name[who].get("commit_us", inf) > cut["end_us"]:
+            if asked(record.by_name[who]) > cut["end_us"]:
                 yield f"cut {cut['cut']} has {who}, which asked to commit after it"
 
 

@@ -2,6 +2,8 @@
 
 Every add names the version that it replaced, so a cell's committed versions form a chain. A volatile cell starts a new
 chain in each *life* of its service; a recoverable one has a single life. The final line is one more reader.
+
+A plan can commit and lose its replies. Its write is then *blind*: it is put into the chain if only one place fits its value.
 """
 
 from bisect import bisect_left
@@ -9,15 +11,18 @@ from collections import Counter, defaultdict, namedtuple
 from functools import lru_cache
 from math import inf
 
-from record import KILLS, cell, committed, every_step, find_cycle, name, told
+from record import KILLS, asked, cell, committed, every_step, find_cycle, name, told
 
 # One answer. `who` is None for the final line, and the answer came from a life in `first_life..=last_life`.
 Sight = namedtuple("Sight", "who commits sent done writer value delta first_life last_life")
 
 
+UNSEEN = "a version that nobody was shown"
+
+
 class Cell:
-    def __init__(self, address, sights):
-        self.address, self.sights = address, sights
+    def __init__(self, address, sights, blind=(), has_lives=False):
+        self.address, self.sights, self.blind, self.has_lives = address, sights, blind, has_lives
         self.foreign = [sight for sight in sights if sight.who is None or sight.writer != sight.who]
         self.versions = {}  # The first add of each commit.
         self.successors = defaultdict(list)
@@ -29,6 +34,24 @@ class Cell:
         for sight in sights:
             if sight.commits:
                 self.values[sight.who] += sight.delta or 0
+        self.unseen = []
+        for write in blind:
+            self.versions[write.who] = write
+            self.values[write.who] = next((sight.value for sight in self.foreign if sight.writer == write.who), None)
+            self.unseen += [write] * (self.values[write.who] is None)
+
+    def places_for(self, write: Sight) -> list[str | None]:
+        """The versions that no known add has replaced, and that have the value which a blind write must have found."""
+        last = [sight.writer for sight in self.foreign if sight.who is None]
+        free = (who for who in [None, *self.versions] if who != write.who and who not in last and not self.successors.get(who))
+        return [who for who in free if self.values[who] + write.delta == self.values[write.who]]
+
+    def with_blind_writes_placed(self) -> "Cell":
+        for write in () if self.unseen or self.has_lives else self.blind:
+            if len(places := self.places_for(write)) == 1:
+                placed = write._replace(writer=places[0], value=self.values[places[0]])
+                return Cell(self.address, [placed, *self.sights], [each for each in self.blind if each is not write]).with_blind_writes_placed()
+        return self
 
     def overwriters(self, sight):
         """The commits that certainly replaced the version which was seen."""
@@ -54,20 +77,33 @@ def deaths(record, host, service):
 
 @lru_cache(maxsize=1)
 def cells_of(record):
-    sights, deaths_of = defaultdict(list), lru_cache(None)(lambda *server: deaths(record, *server))
+    sights, blind, deaths_of = defaultdict(list), defaultdict(list), lru_cache(None)(lambda *server: deaths(record, *server))
 
-    def note(address, who, commits, sent, done, saw, delta):
+    def note(address, who, commits, sent, done, saw, delta, among=sights):
         earliest, latest = deaths_of(*address[:2])
         lives = bisect_left(latest, sent), bisect_left(earliest, done)
-        sights[address].append(Sight(who, commits, sent, done, saw["writer"], saw["value"], delta, *lives))
+        among[address].append(Sight(who, commits, sent, done, saw["writer"], saw["value"], delta, *lives))
 
     for attempt in record.attempts:
         for op in attempt["ops"]:
             if "saw" in op:
-                note(cell(op), name(attempt), committed(attempt), op["sent_us"], op["done_us"], op["saw"], op.get("delta"))
+                sent = attempt["begin_us"] if attempt.get("snapshot") else op["sent_us"]  # A snapshot reads as it begins.
+                note(cell(op), name(attempt), committed(attempt), sent, op["done_us"], op["saw"], op.get("delta"))
+        for address, delta in blind_writes(attempt).items():
+            note(address, name(attempt), True, asked(attempt), told(attempt), {"writer": UNSEEN, "value": None}, delta, blind)
     for line in record.finals:
         note(cell(line["final"]), None, False, inf, inf, line["saw"], None)
-    return [Cell(address, each) for address, each in sights.items() if not is_plain(each)]
+    cells = [Cell(address, each) for address, each in sights.items() if address not in blind and not is_plain(each)]
+    cells += [Cell(address, sights[address], each, any(deaths_of(*address[:2]))) for address, each in blind.items()]
+    return [each.with_blind_writes_placed() for each in cells]
+
+
+def blind_writes(attempt: dict) -> dict[tuple, int]:
+    deltas = defaultdict(int)
+    if attempt.get("plan") and committed(attempt) and not any("saw" in op for op in attempt["ops"]):
+        for op in (op for op in attempt["ops"] if op["op"] == "add"):
+            deltas[cell(op)] += op["delta"]
+    return deltas
 
 
 def is_plain(sights):
@@ -89,7 +125,7 @@ def only_commits_are_seen(record):
     for each, sight, saw in each_foreign_sight(record):
         if sight.writer and sight.writer not in each.versions:
             yield f"{saw}, which never committed there"
-        elif sight.writer and sight.done + record.skew < record.by_name[sight.writer].get("commit_us", inf):
+        elif sight.writer and sight.done + record.skew < asked(record.by_name[sight.writer]):
             yield f"{saw} before that asked to commit"
 
 
@@ -112,6 +148,21 @@ def commits_last(record):
             yield from (f"{saw}: the commit of {other.who} is lost" for other in each.overwriters(sight))
 
 
+def blind_writes_count(record):
+    """Those that have no certain place in the chain must still count once, and hide all that was before them."""
+    for each in (each for each in cells_of(record) if each.blind):
+        total = sum(sight.delta or 0 for sight in [*each.sights, *each.blind] if sight.commits)
+        for last in (sight for sight in each.foreign if sight.who is None and not each.has_lives):
+            if last.value != total:
+                yield f"{each.address} ends as {last.value}, but its commits have added {total}"
+        for write in each.blind:
+            if not (each.unseen or each.has_lives or each.places_for(write)):
+                yield f"{write.who} left {each.values[write.who]} in {each.address}, which follows from no version"
+            for sight in (sight for sight in each.foreign if write.done + record.skew < sight.sent and same_life(write, sight)):
+                if sight.writer is None or sight.writer in each.versions and told(record.by_name[sight.writer]) + record.skew < write.sent:
+                    yield f"{sight.who or 'the final line'} saw {sight.writer} in {each.address} after {write.who} was acknowledged"
+
+
 def sights_by_origin(record, from_old_copy):
     """What an old copy told an attempt that then aborted is judged alike, but named apart, so that it hides nothing."""
     for each, sight, saw in each_foreign_sight(record):
@@ -132,11 +183,11 @@ def reads_are_fresh(record, from_old_copy=False):
 
 
 def commits_kept_their_locks(record):
-    """Whoever commits still had what it read when it asked to."""
+    """Whoever commits still had what it read when it asked to. A snapshot has no locks."""
     for each, sight, saw in each_foreign_sight(record):
-        if sight.commits:
+        if sight.commits and not record.by_name[sight.who].get("snapshot"):
             for other in each.overwriters(sight):
-                if told(record.by_name[other.who]) + record.skew < record.by_name[sight.who]["commit_us"]:
+                if told(record.by_name[other.who]) + record.skew < asked(record.by_name[sight.who]):
                     yield f"{saw}, and asked to commit after {other.who} had replaced that"
 
 
@@ -217,6 +268,7 @@ RULES = [
     values_add_up,
     no_update_is_lost,
     commits_last,
+    blind_writes_count,
     reads_are_fresh,
     commits_kept_their_locks,
     volatile_state_dies,

@@ -5,7 +5,9 @@ from collections.abc import Iterator
 from itertools import product
 from math import inf
 
-from record import KILLS, MS, SECOND, cell, committed, ends, every_step, find_cycle, gaps, name, parts
+from record import KILLS, MS, SECOND, asked, cell, committed, ends, every_step, find_cycle, gaps, name, parts
+
+from .early import followed_an_abort
 
 BROKEN_WITHIN = 3 * SECOND
 REFUSED_WITHIN = 100 * MS
@@ -65,7 +67,7 @@ def naps_before(steps: list[dict], address: tuple, slept: int | None = None) -> 
 def long_waits(record):
     """(start, end, waiter, holder) for each wait on a holder that certainly lasted too long for a cycle."""
     holders, waiters, users = defaultdict(list), [], {}
-    for attempt in record.attempts:
+    for attempt in (each for each in record.attempts if not each.get("snapshot")):
         for op in attempt["ops"]:
             if users.setdefault(cell(op), attempt) is not attempt:
                 users[cell(op)] = "several"
@@ -101,7 +103,9 @@ def cycles_are_broken(record):
     waits = []
     for start, end, waiter, holder in long_waits(record):
         ops = waiter["ops"] + record.inherited(waiter)
-        faults = (fault for fault in record.faults if stops_calls(fault, waiter["from"], ops))
+        birth = record.birth(waiter)
+        is_remote = birth != waiter["from"]
+        faults = (fault for fault in record.faults if stops_calls(fault, birth, ops) or is_remote and parts(fault, waiter["from"], birth))
         for low, high in gaps(start, end, [(fault["at_us"] - record.landing, ends(fault)) for fault in faults]):
             waits.append((low + record.skew, high, name(waiter), name(holder)))
     while not (waiters := {waiter for _, _, waiter, _ in waits}).issuperset(holder for *_, holder in waits):
@@ -179,9 +183,9 @@ def no_ring_ends_by_yielding(record):
 
 
 def nobody_yields(record):
-    """Only PostgreSQL gives the reason `conflict`, and the audit's statements give it no cause to."""
+    """Only PostgreSQL gives the reason `conflict`, and the audit's statements give it no cause to. So do early locks, after an abort."""
     for attempt in record.attempts:
-        if attempt.get("reason") == "conflict":
+        if attempt.get("reason") == "conflict" and not followed_an_abort(record, attempt):
             yield f"{name(attempt)} ended as conflict: {attempt.get('detail')}"
 
 
@@ -190,13 +194,13 @@ def missed_its_votes(record, attempt):
 
     They must have left the votes no whole second. A host that was killed gets one more to start.
     """
-    asked, end = attempt.get("commit_us", inf), attempt["end_us"]
-    if "the votes did not come in time" not in attempt.get("detail", "") or end - asked < 3 * SECOND - MS:
+    start, end = asked(attempt), attempt["end_us"]
+    if "the votes did not come in time" not in attempt.get("detail", "") or end - start < 3 * SECOND - MS:
         return False
-    hosts = set().union(*({host} | record.group(host, asked, end) for host in record.hosts_of(attempt)))
-    faults = record.faults_on(hosts, asked, end)
+    hosts = set().union(*({host} | record.group(host, start, end) for host in record.hosts_of(attempt)))
+    faults = record.faults_on(hosts, start, end)
     hindered = [(fault["at_us"] - record.landing, ends(fault) + SECOND * (fault["fault"] in RESTARTS)) for fault in faults]
-    return all(high - low < SECOND for low, high in gaps(asked, end, hindered))
+    return all(high - low < SECOND for low, high in gaps(start, end, hindered))
 
 
 def deadlines_are_kept(record):
@@ -209,10 +213,11 @@ def deadlines_are_kept(record):
         if took <= allowed:
             continue
         surely_begun = min((op.get("done_us", inf) for op in attempt["ops"]), default=inf)
-        if committed(attempt) and attempt["commit_us"] > surely_begun + allowed + 100 * MS:
+        if committed(attempt) and asked(attempt) > surely_begun + allowed + 100 * MS:
             yield f"{name(attempt)} asked to commit long after its deadline, and did"
         asleep = sum(step.get("us", 0) for step in every_step(plan["steps"]))
-        if "commit_us" not in attempt and took > allowed + asleep + 2 * SECOND:
+        # A plan may have asked to commit just before its deadline. `decided_in_5_s` times the rest.
+        if asked(attempt) == inf and took > allowed + asleep + 2 * SECOND:
             yield f"{name(attempt)} ran for {took} of {allowed}"
 
 

@@ -3,8 +3,11 @@
 from collections import Counter, defaultdict
 from itertools import accumulate
 
-from record import KILLS, MS, cell, committed, told
+from record import KILLS, MS, asked, cell, committed, name, told
 
+from .cells import blind_writes, cells_of
+from .early import followed_an_abort
+from .rights import is_rightly_refused
 from .views import lost_locks
 
 
@@ -12,7 +15,7 @@ def commits_just_before_a_crash(record):
     """They wrote on another host than their own, which died within 100 ms of the acknowledgement, or before it."""
     crashes = [fault for fault in record.faults if fault["fault"] in KILLS]
     return sum(
-        any(op["op"] == "add" and op["host"] != attempt["from"] and op["host"] in crash["hosts"] for op in attempt["ops"])
+        any(op["op"] == "add" and op["host"] != record.birth(attempt) and op["host"] in crash["hosts"] for op in attempt["ops"])
         for crash in crashes
         for attempt in record.attempts
         if attempt["begin_us"] < crash["at_us"] < told(attempt) + 100 * MS and committed(attempt)
@@ -40,17 +43,33 @@ def waits_at_once(record):
     return max(accumulate(change for _, change in edges), default=0)
 
 
+def overtaken_snapshots(record) -> int:
+    """A writer replaced what they had read, and was acknowledged before they ended. So they held no lock."""
+    snapshots = {name(attempt): attempt for attempt in record.attempts if attempt.get("snapshot") and committed(attempt)}
+    reads = ((each, sight) for each in (cells_of(record) if snapshots else ()) for sight in each.foreign if sight.who in snapshots)
+    return len({sight.who for each, sight in reads for other in each.overwriters(sight) if told(record.by_name[other.who]) < asked(snapshots[sight.who])})
+
+
 def answers_from(record, layout):
     return sum("saw" in op and op["key"].startswith(layout) for attempt in record.attempts for op in attempt["ops"])
 
 
 def evidence(record):
     reasons = Counter(attempt.get("reason", attempt["outcome"]) for attempt in record.attempts)
+    commits = list(filter(committed, record.attempts))
     counts = {
         "attempts": len(record.attempts),
-        "commits": sum(map(committed, record.attempts)),
+        "commits": len(commits),
         "commits just before a crash": commits_just_before_a_crash(record),
         "requests to commit": sum("commit_us" in attempt for attempt in record.attempts),
+        "plans": sum(attempt.get("plan", False) for attempt in commits),
+        "plans that lost their replies": sum(bool(blind_writes(attempt)) for attempt in commits),
+        "plans that moved": sum(record.birth(a) != record.plans.get(a["id"], {}).get("birth", a["from"]) for a in commits if a.get("plan")),
+        "plans that followed an abort": sum(followed_an_abort(record, attempt) for attempt in record.attempts),
+        "remote owners": sum(record.birth(attempt) != attempt["from"] for attempt in commits),
+        "snapshots": sum(attempt.get("snapshot", False) for attempt in commits),
+        "overtaken snapshots": overtaken_snapshots(record),
+        "refused callers": sum(is_rightly_refused(record, attempt) for attempt in record.attempts),
         "unknown outcomes": reasons["unknown"],
         "waiters left in doubt": waiters_left_in_doubt(record),
         "waits at once": waits_at_once(record),

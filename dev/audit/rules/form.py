@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from math import inf
 
-from record import KILLS, LANDING, STOPS, cell, committed, ends, every_step, name, parts, told, places
+from record import KILLS, LANDING, STOPS, cell, committed, ends, every_step, is_one_request, name, parts, told, places
 
 REASONS = {"deadlock", "timeout", "requested", "vetoed", "failure", "overload", "conflict"}
 
@@ -28,6 +28,12 @@ def every_try_is_listed(record):
                 yield f"{name(attempt)} should {'' if goes_on else 'not '}have been tried again"
 
 
+def may_move(record, attempt: dict, plan: dict) -> bool:
+    """Only a plan moves by itself, and only to a store with early locks that it calls."""
+    hot = (op for op in attempt["ops"] if record.header["services"][op["service"]].get("early_locks"))
+    return is_one_request(plan) and any(record.birth(attempt) in places(record.header, cell(op)) for op in hot)
+
+
 def fields_agree(record):
     for attempt in record.attempts:
         plan, outcome, reason = record.plans[attempt["id"]], attempt["outcome"], attempt.get("reason")
@@ -40,7 +46,9 @@ def fields_agree(record):
             "outcome": outcome in ("committed", "aborted", "unknown"),
             "reason": reason in REASONS if outcome == "aborted" else "reason" not in attempt,
             "requested": not (wants_commit and reason == "requested"),
-            "commit_us": wants_commit if "commit_us" in attempt else outcome == "aborted",
+            "commit_us": wants_commit if "commit_us" in attempt or attempt.get("plan") else outcome == "aborted",
+            "plan": attempt.get("plan", False) == is_one_request(plan),
+            "birth host": record.birth(attempt) == plan.get("birth", plan["from"]) or may_move(record, attempt, plan),
             "cycle": ("cycle" in attempt) == (reason == "deadlock"),
             "resolved": ("resolved" in attempt) == ("resolved_us" in attempt) <= (outcome == "unknown"),
             "saw": all(("saw" in op) == ("done_us" in op) for op in attempt["ops"]),
@@ -84,7 +92,8 @@ class Walk:
 def steps_are_followed(record):
     for attempt in record.attempts:
         walk, time = Walk(attempt), attempt["begin_us"]
-        for step in record.plans[attempt["id"]]["steps"]:
+        steps = record.plans[attempt["id"]]["steps"]
+        for step in [{"op": "all", "steps": steps}] if attempt.get("plan") else steps:
             time = walk.finish(step, time)
         if any(walk.unclaimed.values()):
             walk.faults.append("an op is not in its plan")
@@ -133,7 +142,8 @@ def faults_are_real(record):
         for attempt in record.attempts:
             if not (start < attempt["begin_us"] and attempt["end_us"] < end):
                 continue
-            if any("saw" in op and out_of_reach(fault, attempt["from"], op) for op in attempt["ops"]):
+            birth = record.birth(attempt)
+            if any("saw" in op and (out_of_reach(fault, birth, op) or birth != attempt["from"] and parts(fault, birth, attempt["from"])) for op in attempt["ops"]):
                 yield f"{name(attempt)} was answered through {fault}"
             if fault["fault"] in KILLS and attempt["from"] in fault["hosts"]:
                 if attempt["ops"] or attempt.get("reason") != "failure":

@@ -8,7 +8,7 @@ from .evidence import evidence
 def may_be_lost(record: Record, attempt: dict) -> bool:
     """Whether the last resort was taken for its birth host's log after it began. That log cannot tell an abort from a lost commit."""
     taken = (line for line in record.commands if line["code"] == 0 and attempt["begin_us"] < line["at_us"])
-    return any([*line["command"][:2]] == ["refound", attempt["from"]] for line in taken)
+    return any([*line["command"][:2]] == ["refound", record.birth(attempt)] for line in taken)
 
 
 def outcomes_are_remembered(record):
@@ -31,7 +31,7 @@ def closed_hosts_stay_closed(record):
     for fault in record.faults:
         for attempt in record.attempts if fault["fault"] in ("drain", "remove") else ():
             if fault["at_us"] < attempt["begin_us"] and attempt["end_us"] < ends(fault) and "heir_of" not in attempt:
-                if "txn" in attempt and attempt["from"] in fault["hosts"]:
+                if "txn" in attempt and record.birth(attempt) in fault["hosts"]:
                     yield f"{name(attempt)} began during {fault}"
                 if fault["fault"] == "remove" and any("saw" in op and {*places(record.header, cell(op))} <= {*fault["hosts"]} for op in attempt["ops"]):
                     yield f"{name(attempt)} was answered after {fault}"

@@ -1,10 +1,14 @@
 """Decisions come in 5 s, locks are not stranded, and work that nothing hinders is not aborted."""
 
+import re
 from collections.abc import Iterator
 from itertools import combinations
 from math import inf
 
-from record import SECOND, Record, cell, committed, ends, every_step, gaps, name, parts, sidelined, told
+from record import SECOND, Record, asked, cell, committed, ends, every_step, gaps, name, parts, sidelined, told
+
+from .early import followed_an_abort, rivals
+from .rights import is_rightly_refused
 
 DECIDED_WITHIN = 5 * SECOND
 
@@ -15,32 +19,45 @@ def longest_gap(start, end, excused):
 
 def daemon_stood_still(record, attempt):
     """Then it is enough that another host knew the outcome, which the audit's own driver notes as `decided_us`."""
-    faults = record.faults_on({attempt["from"]}, attempt["commit_us"], attempt["end_us"])
+    faults = record.faults_on({attempt["from"]}, asked(attempt), attempt["end_us"])
     return "on_old_copy" in attempt or any(fault["fault"] == "pause" or fault.get("only_paused") for fault in faults)
 
 
 def nobody_to_ask(record, attempt):
     """The spans in which a recorder that can ask only its own machine's hosts has none that reaches the majority."""
-    group = record.group(attempt["from"])
+    group = record.group(record.birth(attempt))
     for fault in record.faults if "informants" in attempt else ():
         majority = group - sidelined(fault, group)
         if all(parts(fault, informant, member) for informant in attempt["informants"] for member in majority):
             yield fault["at_us"], ends(fault)
 
 
+def last_reply(record: Record, plan: dict) -> float:
+    """A plan's time counts from its last reply, which no owner sees. This is the latest that can have been.
+
+    Its calls can wait only for a rival or a fault, and not beyond its deadline or the loss of its owner.
+    """
+    start, end = plan.get("admitted_us", plan["end_us"]), plan["end_us"]
+    hosts = set().union(*({host} | record.group(host, start, end) for host in record.hosts_of(plan)))
+    hindrances = [*map(told, rivals(record, plan)), *map(ends, record.faults_on(hosts, start, end))]
+    deadline = start + record.plans[plan["id"]].get("timeout_ms", 10_000) * 1000 if record.plans else inf
+    return min(max([start, *hindrances]) + sum(op.get("sleep_us", 0) for op in plan["ops"]), deadline, end)
+
+
 def slow_decisions(record):
-    """Each with the time at which its outcome was known."""
+    """Each with the times at which its outcome was asked for, and known."""
     for attempt in record.attempts:
         is_unasked = "resident" in attempt and "resolved" in attempt  # `unasked_outcomes_come_in_5_s` times it.
-        if told(attempt) - attempt.get("commit_us", inf) > DECIDED_WITHIN and not is_unasked:
-            yield attempt, min(told(attempt), attempt.get("decided_us", inf) if daemon_stood_still(record, attempt) else inf)
+        if told(attempt) - asked(attempt) > DECIDED_WITHIN and not is_unasked:
+            since = last_reply(record, attempt) if attempt.get("plan") else asked(attempt)
+            yield attempt, since, min(told(attempt), attempt.get("decided_us", inf) if daemon_stood_still(record, attempt) else inf)
 
 
 def decided_in_5_s(record):
     """A birth host that is cut off is no excuse: its owner must hear `unknown`, and the other hosts the outcome."""
-    for attempt, known in slow_decisions(record):
-        excused = [*record.without_majority(attempt["from"], attempt["commit_us"], known), *nobody_to_ask(record, attempt)]
-        took = longest_gap(attempt["commit_us"], known, excused)
+    for attempt, since, known in slow_decisions(record):
+        excused = [*record.without_majority(record.birth(attempt), since, known), *nobody_to_ask(record, attempt)]
+        took = longest_gap(since, known, excused)
         if took > DECIDED_WITHIN:
             yield f"{name(attempt)} was undecided for {took} with a majority in reach"
 
@@ -77,8 +94,8 @@ def has_nested_calls(record: Record, attempt: dict) -> bool:
 
 def slow_decisions_can_be_judged(record):
     """Where the groups are not known, any two hosts that are down would excuse every delay."""
-    for attempt, known in slow_decisions(record) if record.header["hosts"] > 4 else ():
-        if known - attempt["commit_us"] > DECIDED_WITHIN and not record.groups_between(attempt["from"], attempt["commit_us"], known):
+    for attempt, since, known in slow_decisions(record) if record.header["hosts"] > 4 else ():
+        if known - since > DECIDED_WITHIN and not record.groups_between(record.birth(attempt), since, known):
             yield f"{name(attempt)} was undecided for over 5 s, and the history does not say who held its log"
 
 
@@ -116,7 +133,7 @@ def work_commits_in_calm(record):
 
 def blames_a_host(record, attempt):
     """Only a try with tries to spare may yield for a lock. Any other that yields has taken a host for silent."""
-    if attempt.get("reason") == "conflict":
+    if attempt.get("reason") == "conflict" and not followed_an_abort(record, attempt):
         retries = record.plans.get(attempt["id"], {}).get("retries", 0)
         is_told = "driver" not in record.header and retries >= 3 and attempt["try"] < retries
         can_yield = is_told or not record.plans or "rejects" in record.plans[attempt["id"]]
@@ -139,16 +156,26 @@ def provoked_it(record, attempt):
     """A mishap on the way, or a handler's misstep, may abort the transaction that it befalls, and no other.
 
     PostgreSQL vetoes a checkpoint, since it cannot keep its locks. `amalgam abort` vetoes the transaction that it names.
-    A store vetoes the handlers of parallel calls that meet at one of its keys.
+    A store vetoes the handlers of parallel calls that meet at one of its keys, and a list of callers those who lack the right.
     """
-    if attempt.get("reason") == "vetoed" and "operator_aborts" in attempt:
+    if attempt.get("reason") == "vetoed" and "operator_aborts" in attempt or is_rightly_refused(record, attempt):
         return True
-    steps = list(every_step(record.plans.get(attempt["id"], {}).get("steps", [])))
+    if attempt["begin_us"] < record.header.get("upgraded_us", -inf) and re.search(r"upgrade|0\.4\.0", attempt.get("detail", "")):
+        return bool(record.plans[attempt["id"]].keys() & {"plan", "birth", "snapshot"})
+    steps = record.plans.get(attempt["id"], {}).get("steps", [])
+    steps = list(every_step([{"op": "all", "steps": steps}] if attempt.get("plan") else steps))
     if attempt.get("reason") == "vetoed" and any(f'both lead to "{key}"' in attempt.get("detail", "") for key in contested_keys(steps)):
         return True
     if attempt.get("reason") == "vetoed" and {"op": "checkpoint"} in steps:
         return any(record.header["services"][op["service"]].get("sql") for op in attempt["ops"])
     return any(step.get("http") or "misstep" in step for step in steps)
+
+
+def joined_late(record: Record, attempt: dict) -> bool:
+    """Whether a veto names a key that one step has used, and that a parallel call of a later step used again. This excuses nothing."""
+    steps = record.plans.get(attempt["id"], {}).get("steps", [])
+    pairs = ({"op": "all", "steps": [one, later]} for one, later in combinations(steps, 2) if any(it["op"] == "all" for it in every_step([later])))
+    return attempt.get("reason") == "vetoed" and any(f'both lead to "{key}"' in attempt.get("detail", "") for key in contested_keys(pairs))
 
 
 def no_false_alarm(record):
@@ -166,7 +193,8 @@ def no_false_alarm(record):
                 or any(record.was_changed(host, start, end) for host in hosts)
                 or any(low <= end and start <= high for low, high in stalls)
             ):
-                yield f"{name(attempt)} at {end}: {attempt.get('reason', 'unknown')}: {attempt.get('detail')}"
+                known = "after a call that had returned, " if joined_late(record, attempt) else ""
+                yield f"{known}{name(attempt)} at {end}: {attempt.get('reason', 'unknown')}: {attempt.get('detail')}"
 
 
 def no_false_overload(record):

@@ -10,9 +10,10 @@ from collections import Counter, defaultdict
 from functools import lru_cache
 from math import inf
 
-from record import cell, committed, ends, every_step, name, told
+from record import asked, cell, committed, ends, every_step, name, told
 
 from .cells import cells_of, conflicts, is_one_story
+from .early import may_take_early
 
 
 def line_of(who):
@@ -52,7 +53,7 @@ def ranks(record, edges):
     before, rank = Counter(later for each in edges.values() for later in each), {}
 
     def entry(who):
-        return record.by_name.get(who, {}).get("commit_us", inf), who
+        return asked(record.by_name.get(who, {})), who
 
     ready = sorted(entry(who) for who in edges if not before[who])
     while ready:
@@ -102,7 +103,7 @@ def callers(steps, address):
 def is_on_a_reverted_machine(record, attempt, address):
     """Whether the handler for this cell runs on a reverted machine, or is called from one."""
     cells = {address} | callers(record.plans.get(attempt["id"], {}).get("steps", []), address)
-    hosts = {attempt["from"]} | {host for each in cells for host in record.places_for(attempt, each)}
+    hosts = record.homes(attempt) | {host for each in cells for host in record.places_for(attempt, each)}
     return any(
         fault.get("to_us", fault["at_us"]) <= attempt["end_us"] and attempt["begin_us"] <= ends(fault)
         for fault in record.faults
@@ -116,6 +117,7 @@ def no_handler_sees_a_mix(record):
     Only the audit's own services say what they were shown. A volatile cell that nobody has written is left out, since
     a handler cannot tell in which life it saw that. A mix on a reverted machine is reported in words of its own.
     Once a handler has confirmed its view, that is one state on any machine, and stood when it asked.
+    With early locks, a plan's handler may see an aborted plan's write, until it confirms or hears from another server.
     """
     if not record.shown:
         return
@@ -134,7 +136,8 @@ def no_handler_sees_a_mix(record):
         view = [(address, writer) for address, writer in view if writer != who]
         new = {writer: address for address, writer in view if writer}
         old = {other: seen[0] for seen in view for other in successors[seen] - {seen[1]} if line_of(other) != line_of(who)}
-        if dirty := [seen for seen in view if seen[1] and seen not in writers]:
+        is_early = len(line["sights"]) == 1 and "confirmed_us" not in line
+        if dirty := [seen for seen in view if seen[1] and seen not in writers and not (is_early and may_take_early(record, who, *seen))]:
             yield f"a handler of {who} saw {dirty}, which never committed there"
         elif stale := [other for other in old if told(record.by_name[other]) + record.skew < line.get("confirmed_us", -inf)]:
             yield f"a handler of {who} confirmed what {stale[0]} had replaced in {old[stale[0]]}"
@@ -173,6 +176,7 @@ def lost_locks(record):
     return sum(
         any(told(record.by_name[other]) < record.by_name[who]["end_us"] for other in missed(who, view))
         for who, view in views(record).items()
+        if not record.by_name[who].get("snapshot")
     )
 
 

@@ -142,9 +142,10 @@ async fn main() -> Result<(), BoxError> {
     let name = me["name"].as_str().unwrap_or_default();
     let durability =
         if me["state"] == "volatile" { Durability::Volatile } else { Durability::Recoverable };
+    let options =
+        if me["early_locks"] == true { durability.with_early_locks() } else { durability.into() };
     let door = Door::<Access>::new();
-    let calls =
-        door.serve(socket, name, durability, |cells, request| handle(world, cells, request));
+    let calls = door.serve(socket, name, options, |cells, request| handle(world, cells, request));
     tokio::select! {
         ended = calls => Err(ended.unwrap_err())?,
         ended = serve_http(world, &door, format!("{root}/{host}.{name}.http")) => ended,
