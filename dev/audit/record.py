@@ -198,6 +198,12 @@ class Record:
             return int(attempt["txn"].partition(".")[0])
         return self.plans.get(attempt["id"], {}).get("birth", attempt["from"])
 
+    def may_be_born_on(self, attempt: dict, host: int) -> bool:
+        """Only a plan moves by itself, and only to a store with early locks that it calls."""
+        asked_for = self.plans.get(attempt["id"], {}).get("birth", attempt["from"])
+        hot = (op for op in attempt["ops"] if attempt.get("plan") and self.header["services"][op["service"]].get("early_locks"))
+        return not self.plans or host == asked_for or any(host in places(self.header, cell(op)) for op in hot)
+
     def homes(self, attempt: dict) -> set[int]:
         return {attempt["from"], self.birth(attempt)}
 

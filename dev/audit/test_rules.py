@@ -213,6 +213,7 @@ def ends_as(story, cell, writer, value):
 def blind_plan(story, id=13, begin=5000, value=-2):
     """It adds 2 to A, and commits without its replies."""
     beside(story, "cut", [0], at_s=5, for_us=MS)
+    story.trace.append(dict(story.history[-1]))
     plan(story, id, begin, begin + 10, [(add(A, 2), begin)], outcome="unknown", resolved="committed", resolved_us=(begin + 20) * MS)
     ends_as(story, A, f"{id}.0", value)
 
@@ -234,6 +235,13 @@ def early_conflict(story, early_locks=True, begin=5000, detail="it took a lock e
 def early_sight(story, early_locks=True, **fields):
     early_conflict(story, early_locks)
     story.history.append({"shown_to": "14.0", "sights": [(A, saw("13.0", -3))], **fields})
+
+
+def nameless_member(story, birth=0, is_plan=True):
+    """The other member of the cycle is a plan whose owner never heard its id."""
+    story.history[5]["plan"] = story.trace[5]["plan"] = is_plan
+    story.history[6].update(txn="0.1.6", cycle_txns=["0.1.6", f"{birth}.1.5"])
+    del story.history[6]["cycle"]
 
 
 def snapshot(story, begin, *sights):
@@ -384,6 +392,9 @@ DOCTORINGS = [
     ("decided_in_5_s", lambda story: plan(story, 13, 5000, 10_010, [(read(R), 5000, 10_010, None, 0)])),
     ("decided_in_5_s", lambda story: (blind_plan(story), story.history[-2].update(resolved_us=10_011 * MS))),
     ("decided_in_5_s", lambda story: remote_owner_hears_late(story, 1, 2)),
+    ("victims_were_in_a_cycle", lambda story: nameless_member(story, birth=1)),
+    ("victims_were_in_a_cycle", lambda story: nameless_member(story, is_plan=False)),
+    ("victims_were_in_a_cycle", lambda story: (nameless_member(story), story.history[5]["ops"][1].update(done_us=110 * MS))),
     ("fields_agree", lambda story: story.history[1].update(txn="2.1.1")),
     ("reads_are_fresh", lambda story: snapshot(story, 60, (A, "1.0", -5))),
     ("strictly_serializable", lambda story: snapshot(story, 0, (A, "1.0", -5), (B, None, 0))),
@@ -414,6 +425,7 @@ class Rules(unittest.TestCase):
             blind_plan,
             two_blind_plans,
             early_conflict,
+            nameless_member,
             early_sight,
             lambda story: snapshot(story, 35, (A, "1.0", -5), (B, "1.0", 5)),
             lambda story: with_a_list(story, "none", read(LISTED), REFUSED),

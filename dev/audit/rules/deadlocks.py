@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import product
 from math import inf
 
@@ -34,17 +35,31 @@ def possible_waits(record, waiter, blocker):
                 yield start, end + record.skew
 
 
+@lru_cache(maxsize=1)
+def names_by_id(record) -> dict[str, str]:
+    return {attempt["txn"]: name(attempt) for attempt in record.attempts if "txn" in attempt}
+
+
+def who_may_be(record, member: str, victim: dict) -> list[dict]:
+    """A plan makes its calls before its owner has its id. If the owner never gets that, a cycle names the plan by the id alone."""
+    if member in record.by_name:
+        return record.namesakes(record.by_name[member])
+    nameless = (each for each in record.attempts if each.get("plan") and "txn" not in each)
+    meanwhile = (each for each in nameless if each["begin_us"] <= victim["end_us"] and victim["begin_us"] <= each["end_us"] + record.skew)
+    return [each for each in meanwhile if record.may_be_born_on(each, int(member.partition(".")[0]))]
+
+
 def victims_were_in_a_cycle(record):
     for victim in record.attempts:
         if victim.get("reason") != "deadlock":
             continue
-        cycle = victim.get("cycle", [])
-        if name(victim) not in cycle or len(set(cycle)) < 2 or not all(each in record.by_name for each in cycle):
+        cycle = victim.get("cycle") or [names_by_id(record).get(txn, txn) for txn in victim.get("cycle_txns", ())]
+        members, spans = [who_may_be(record, each, victim) for each in cycle], [(0, inf)]
+        if name(victim) not in cycle or len(set(cycle)) < 2 or not all(members):
             yield f"{name(victim)} was given the cycle {cycle}"
             continue
-        members, spans = [record.by_name[each] for each in cycle], [(0, inf)]
-        for waiter, blocker in zip(members, members[1:] + members[:1]):
-            pairs = product(record.namesakes(waiter), record.namesakes(blocker))
+        for waiters, blockers in zip(members, members[1:] + members[:1]):
+            pairs = (pair for pair in product(waiters, blockers) if pair[0] is not pair[1])
             waits = [span for pair in pairs for span in possible_waits(record, *pair)]
             spans = {(max(a, c), min(b, d)) for a, b in spans for c, d in waits if max(a, c) <= min(b, d)}
         if not spans:

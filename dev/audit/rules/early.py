@@ -1,5 +1,6 @@
 """What early locks allow: a plan may take a lock from a plan that then aborts, and so abort too."""
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import lru_cache
@@ -11,24 +12,27 @@ Line = dict[str, Any]
 Address = tuple[int, int, str]
 
 
-@lru_cache(maxsize=2)
-def users(record: Any, only_failed_plans: bool) -> dict[Address, list[Line]]:
+@lru_cache(maxsize=1)
+def users(record: Any) -> dict[Address, tuple[list[Line], float]]:
+    """Of each cell, in the order in which they began, and the longest that one of them took."""
     found = defaultdict(list)
-    for attempt in record.attempts:
-        if not only_failed_plans or attempt.get("plan") and not committed(attempt):
-            has_begun = "txn" in attempt or not attempt.get("plan")
-            for address in {cell(op) for op in attempt["ops"]} if has_begun else ():
-                found[address].append(attempt)
-    return found
+    for attempt in sorted(record.attempts, key=began):
+        for address in {cell(op) for op in attempt["ops"]}:
+            found[address].append(attempt)
+    return {at: (its, max(told(it) - began(it) for it in its)) for at, its in found.items()}
 
 
-def rivals(record: Any, attempt: Line, only_failed_plans: bool = False) -> Iterator[Line]:
+def began(attempt: Line) -> int:
+    return int(attempt["begin_us"])
+
+
+def rivals(record: Any, attempt: Line) -> Iterator[Line]:
     """Those that wanted one of its cells, and were not known to be over when it began."""
+    start, end = began(attempt) - record.skew, attempt["end_us"] + record.skew
     for address in {cell(op) for op in attempt["ops"]}:
-        for other in users(record, only_failed_plans).get(address, ()):
-            began = other["begin_us"] - record.skew <= attempt["end_us"]
-            if other is not attempt and began and attempt["begin_us"] <= told(other) + record.skew:
-                yield other
+        its, longest = users(record)[address]
+        near = its[bisect_left(its, start - longest, key=began) : bisect_right(its, end, key=began)]
+        yield from (it for it in reversed(near) if it is not attempt and start <= told(it))
 
 
 def may_take_early(record: Any, taker: str, address: Address, writer: str) -> bool:
@@ -38,7 +42,7 @@ def may_take_early(record: Any, taker: str, address: Address, writer: str) -> bo
         record.header["services"][address[1]].get("early_locks")
         and one.get("plan")
         and other.get("plan")
-        and record.birth(one) == record.birth(other)
+        and ("txn" not in other or record.birth(one) == record.birth(other))
         and any(op["op"] == "add" and cell(op) == address for op in other["ops"])
     )
 
@@ -50,7 +54,8 @@ def followed_an_abort(record: Any, attempt: Line) -> bool:
         and "took a lock early" in attempt.get("detail", "")
         and any(
             may_take_early(record, name(attempt), cell(op), name(other))
-            for other in rivals(record, attempt, only_failed_plans=True)
+            for other in rivals(record, attempt)
+            if not committed(other)
             for op in attempt["ops"]
         )
     )

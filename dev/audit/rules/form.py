@@ -28,12 +28,6 @@ def every_try_is_listed(record):
                 yield f"{name(attempt)} should {'' if goes_on else 'not '}have been tried again"
 
 
-def may_move(record, attempt: dict, plan: dict) -> bool:
-    """Only a plan moves by itself, and only to a store with early locks that it calls."""
-    hot = (op for op in attempt["ops"] if record.header["services"][op["service"]].get("early_locks"))
-    return is_one_request(plan) and any(record.birth(attempt) in places(record.header, cell(op)) for op in hot)
-
-
 def fields_agree(record):
     for attempt in record.attempts:
         plan, outcome, reason = record.plans[attempt["id"]], attempt["outcome"], attempt.get("reason")
@@ -48,8 +42,8 @@ def fields_agree(record):
             "requested": not (wants_commit and reason == "requested"),
             "commit_us": wants_commit if "commit_us" in attempt or attempt.get("plan") else outcome == "aborted",
             "plan": attempt.get("plan", False) == is_one_request(plan),
-            "birth host": record.birth(attempt) == plan.get("birth", plan["from"]) or may_move(record, attempt, plan),
-            "cycle": ("cycle" in attempt) == (reason == "deadlock"),
+            "birth host": record.may_be_born_on(attempt, record.birth(attempt)),
+            "cycle": ("cycle" in attempt or "cycle_txns" in attempt) == (reason == "deadlock"),
             "resolved": ("resolved" in attempt) == ("resolved_us" in attempt) <= (outcome == "unknown"),
             "saw": all(("saw" in op) == ("done_us" in op) for op in attempt["ops"]),
             "times of ops": all(
@@ -146,7 +140,7 @@ def faults_are_real(record):
             if any("saw" in op and (out_of_reach(fault, birth, op) or birth != attempt["from"] and parts(fault, birth, attempt["from"])) for op in attempt["ops"]):
                 yield f"{name(attempt)} was answered through {fault}"
             if fault["fault"] in KILLS and attempt["from"] in fault["hosts"]:
-                if attempt["ops"] or attempt.get("reason") != "failure":
+                if ("txn" in attempt if attempt.get("plan") else attempt["ops"]) or attempt.get("reason") != "failure":
                     yield f"{name(attempt)} ran on a host that was down"
             if all_slow and committed(attempt) and told(attempt) - attempt["begin_us"] < fault["fsync_us"]:
                 services = record.header["services"]
