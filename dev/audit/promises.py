@@ -8,9 +8,9 @@ from fnmatch import fnmatch
 
 from verdicts import Verdicts
 
-COUNT = 125
+COUNT = 139
 
-WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
+WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last blind_writes_count books_balance"
 NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
 SERIAL = "strictly_serializable commits_see_their_own_writes commits_kept_their_locks"
 FRESH = "reads_are_fresh old_copies_tell_nothing_stale"
@@ -140,6 +140,15 @@ TRIED = {
     121: ("roll_call_*", AS_TOLD),
     122: ("upgrade_rolls_*", f"{RIGHT} {AS_TOLD}"),
     123: ("gateways_*", ALL_WELL),
+    126: ("*_without_proofs", f"{RIGHT} {DECIDED} {CYCLES} victims_were_in_a_cycle"),
+    127: ("switches_to_work_without_proofs", ALL_WELL),
+    128: ("plans_* early_locks_*", ALL_WELL),
+    130: ("early_locks_* plans_and_snapshots_*", f"{RIGHT} nobody_yields"),
+    131: ("early_locks_*", ALL_WELL),
+    132: ("remote_owners_* plans_*", ALL_WELL),
+    133: ("plans_and_snapshots_*", RIGHT),
+    135: ("rights_*", f"rights_are_kept nobody_is_refused_wrongly {WHOLE}"),
+    137: ("upgrade_beside_* upgrade_rolls_*", f"{RIGHT} {AS_TOLD} no_false_alarm"),
 }
 
 # The commit that these scenarios put at risk is outside their histories, so only an expectation can miss it.
@@ -170,10 +179,16 @@ NEEDS = {
     114: ["failovers"],
     115: ["failovers"],
     118: ["restores"],
+    128: ["plans", "plans that lost their replies"],
+    130: ["plans that followed an abort"],
+    131: ["plans that moved"],
+    132: ["remote owners"],
+    133: ["overtaken snapshots"],
+    135: ["refused callers"],
 }
 
 # Parts of a promise that no scenario plays.
-NEVER_TRIED = {96: ["streamed body"], 119: ["check of its 2 s", "second process"]}
+NEVER_TRIED = {96: ["streamed body"], 119: ["check of its 2 s", "second process"], 135: ["token"]}
 
 
 def lacking(verdicts: Verdicts, number: int, ran: set[str]) -> list[str]:
