@@ -1,4 +1,4 @@
-"""Plans, early locks, remote owners, snapshots and lists of callers, all at once and under faults."""
+"""Plans, early locks, remote owners, snapshots and lists of callers, under faults."""
 
 import asyncio
 import os
@@ -59,7 +59,7 @@ def plans_and_snapshots_in_python(seed: str) -> Any:
 
 @scenario
 def rights_under_kills(seed: str) -> Any:
-    """Other hosts may only read the second service, and may not call the third. See rules/rights.py."""
+    """Other hosts may only read the second service, and may not call the third."""
     services = [EARLY[0], EARLY[1] | {"others": "read"}, EARLY[2] | {"others": "none"}]
     lists = '[access.calls]\ncargo = { readers = ["root", "*"] }\nnames = {}\n'
     trace: Any = Trace(seed, 4, LONG_ENOUGH, services=services, settings=lists)
@@ -74,6 +74,10 @@ def rights_under_kills(seed: str) -> Any:
     return trace, kills_and_bad_disks(KILLS)
 
 
+def earlier() -> Path:
+    return Path(os.environ["AUDIT_EARLIER"]).resolve()
+
+
 class Mixed(Inhabited):
     """Its daemon and its services are each of either release."""
 
@@ -81,21 +85,21 @@ class Mixed(Inhabited):
     cells: Path | None = None
 
     def command(self, part: str | int) -> Any:
-        cluster, earlier = self.cluster, Path(os.environ["AUDIT_EARLIER"]).resolve()
+        cluster = self.cluster
         programs = {
-            cluster.binary: self.daemon or earlier,
-            cluster.tower_cells: self.cells or earlier.with_name(cluster.tower_cells.name),
+            cluster.binary: self.daemon or earlier(),
+            cluster.tower_cells: self.cells or earlier().with_name(cluster.tower_cells.name),
         }
         return [programs.get(it, it) for it in super().command(part)]
 
 
 def upgrade_beside_plans_and_snapshots(seed: str) -> Any:
-    """From the earlier build host by host. Until that is finalized, what is new works or says why not."""
+    """Host by host. Until it is finalized, what is new works, or says why not."""
     binaries: list[Path] = []
 
     async def prepare(cluster: Any) -> None:
         binaries.append(cluster.binary)
-        cluster.new_machine, cluster.binary = Mixed, Path(os.environ["AUDIT_EARLIER"]).resolve()
+        cluster.new_machine, cluster.binary = Mixed, earlier()
 
     async def install(cluster: Any, host: int, part: str) -> None:
         machine = cluster.machines[host]

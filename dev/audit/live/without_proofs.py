@@ -3,7 +3,15 @@
 import asyncio
 from typing import Any
 
-from . import backups, failover, hazards, lost_memory, plans_and_snapshots, six_replicas, store_features  # noqa: F401
+from . import (  # noqa: F401
+    backups,
+    failover,
+    hazards,
+    lost_memory,
+    plans_and_snapshots,
+    six_replicas,
+    store_features,
+)
 from .scenarios import KILLS, SCENARIOS, hail, scenario
 
 PLAYED_AGAIN = [

@@ -48,7 +48,7 @@ def may_take_early(record: Any, taker: str, address: Address, writer: str) -> bo
 
 
 def followed_an_abort(record: Any, attempt: Line) -> bool:
-    """Whether it says that it took a lock early from a plan that aborted, and there was such a plan."""
+    """Whether it says that it took a lock early from a plan that aborted, and there was one."""
     return (
         attempt.get("reason") == "conflict"
         and "took a lock early" in attempt.get("detail", "")

@@ -20,7 +20,7 @@ def forbidden(record: Any, steps: list[Line], caller: int, only_reads: bool) -> 
             service = record.header["services"][step["service"]]
             right = "all" if step["host"] == caller else service.get("others", "all")
             is_reader = only_reads or right == "read"
-            if right == "none" or is_reader and step["op"] == "add":
+            if right == "none" or (is_reader and step["op"] == "add"):
                 yield step
             yield from forbidden(record, step.get("then", []), step["host"], is_reader)
 
