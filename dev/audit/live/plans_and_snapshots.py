@@ -112,7 +112,7 @@ def upgrade_beside_plans_and_snapshots(seed: str) -> Any:
                 await cluster.strike("kill_service", host, 0.01, service)
         await works_again(cluster, host)
 
-    async def upgrade(cluster: Any, first: int, _: list[int]) -> None:
+    async def upgrade(cluster: Any, first: int, guardians: list[int]) -> None:
         await asyncio.sleep(3)
         cluster.binary = binaries[0]
         steps = [(host, part) for host in cluster.machines for part in (DAEMON, "services")]
@@ -125,7 +125,7 @@ def upgrade_beside_plans_and_snapshots(seed: str) -> Any:
         cluster.header["upgraded_us"] = cluster.now()
         for _ in range(4):
             await asyncio.sleep(2)
-            await storms.crash(cluster, first, [it for it in cluster.machines if it != first])
+            await storms.crash(cluster, first, guardians)
 
     trace = in_every_way(thinned(busy(seed, 4, EARLY)), hot_rate=30)
     trace.header["upgraded_us"] = trace.length
