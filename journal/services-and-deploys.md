@@ -12,7 +12,7 @@ nothing helped to test a service. All options below were chosen by argument.
 
 A name that 0.3.0 has retired lacks the flag, and is missed until it is retired again.
 
-Only a gateway can see that its handlers have died, so it tells its daemon. A service that only takes tokens is never polled, so silence counts only after a first poll or call.
+Only a gateway can see that its handlers have died, so it tells its daemon. A service that only takes tokens is never polled, so its first join excuses it. At first silence counted only after a first poll or call, which [hid handlers that never started](bugs/new-gateway-without-handlers-counts-as-running.md).
 
 ## The longest call
 The root knows only how long other hosts took. Sending the server, key and holder with each slow return would cost bytes just when

@@ -1,11 +1,12 @@
 ---
-state: open
-kind: delay
+state: fixed
 ---
-# A new gateway's service counts as running although no handler has ever come
+# A new gateway's service counted as running although no handler had ever come
 
-New in 0.4.0. Found by an independent check that followed the manual.
+Found by an independent check that followed the manual, before the release.
 
-`amalgam services` showed the store of a new gateway as `running` for over a minute, and exited with 0. It turns `unattended` only after a first poll or call. So handlers that never start go unnoticed until a call times out. Nothing is lost.
+`amalgam services` showed the store of a new gateway as `running` for over a minute, and exited with 0. Silence counted only after a first poll or call, since a service that only takes tokens is never polled.
 
-It has no test yet.
+Now it counts from the gateway's start, and a first `/v1/join` shows that the service needs no poller. The price is that such a service is missed until its first token comes.
+
+`a_store_whose_handlers_have_gone_or_have_never_come_is_missed_until_one_shows` tests it.

@@ -115,6 +115,7 @@ impl Service {
 
     /// Redeems a token, for a session like that of a call.
     pub async fn join(self: Arc<Self>, token: String) -> Result<Arc<Session>> {
+        self.attendance.note_join();
         let (admit, admitted) = oneshot::channel();
         let (service, (visiting, visit)) = (self.clone(), watch::channel(None));
         let work = move |txn, store| async move {

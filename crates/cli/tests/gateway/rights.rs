@@ -88,7 +88,7 @@ async fn a_second_gateway_waits_for_the_address_and_takes_over() {
 }
 
 #[tokio::test]
-async fn a_store_whose_handlers_have_gone_is_missed_until_one_polls() {
+async fn a_store_whose_handlers_have_gone_or_have_never_come_is_missed_until_one_shows() {
     let (fleet, gateway) =
         start(&["--store", "berths", "--store", "joined", "--idle-ms", "100"]).await;
     let shows = async |code, states: [&str; 3]| {
@@ -97,6 +97,9 @@ async fn a_store_whose_handlers_have_gone_is_missed_until_one_polls() {
         let rows: Vec<serde_json::Value> = serde_json::from_slice(&said.stdout).unwrap();
         said.status.code() == Some(code) && rows.iter().map(|it| &it["state"]).eq(states)
     };
+    eventually(async || shows(1, ["unattended", "running", "unattended"]).await).await;
+    // One that only takes tokens need not poll. Even a bad token shows that it has a handler.
+    gateway.post("/v1/join", json!({"token": "stale", "service": "joined"})).await;
     gateway.ok("/v1/services/berths/next-call", json!({"wait_ms": 1})).await;
     eventually(async || shows(1, ["unattended", "running", "running"]).await).await;
     tokio::select! {
