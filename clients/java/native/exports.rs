@@ -297,9 +297,16 @@ export! {
     }
 
     fn open(env, host: jlong, name: JString, resource: JObject) -> jlong {
-        let (host, socket, _) = &*HOSTS.get(host)?;
+        let (owner, socket, _) = &*HOSTS.get(host)?;
         let (name, manager) = (text(env, &name)?, Manager::new(env, &resource)?);
-        Ok(RESOURCES.add(wait(Resource::open(host.clone(), socket.clone(), name, manager))?))
+        let thread = env.call_static_method("java/lang/Thread", "currentThread", "()Ljava/lang/Thread;", &[])?;
+        let (thread, why) = (thread.l()?, format!("it was interrupted while it waited for {name:?}"));
+        let may_wait = || match env.call_method(&thread, "isInterrupted", "()Z", &[]).and_then(|it| it.z()) {
+            Ok(false) => HOSTS.get(host).map(drop),
+            _ => Err(Error::Refused(why.clone())),
+        };
+        let opening = Resource::open(owner.clone(), socket.clone(), name, manager, may_wait);
+        Ok(RESOURCES.add(wait(opening)?))
     }
 
     fn claim(env, resource: jlong) -> jstring {

@@ -22,7 +22,8 @@ use tokio::{
 
 use crate::{Task, recovery, upcalls::Manager, votes::Votes, waits::Watch};
 
-const OPEN_TIME_MAX: Duration = Duration::from_secs(30);
+/// A second process may wait for days, so its looks at the door get this rare.
+const LOOK_PAUSE_MAX: Duration = Duration::from_millis(50);
 
 /// What outlives each connection to the daemon.
 pub struct Resource {
@@ -64,11 +65,14 @@ pub enum Prepared {
 
 impl Resource {
     /// Returns once the server takes work. It serves until the task is dropped.
+    ///
+    /// Like any server it waits for its daemon, and for another process that has its name, as long as `may_wait` passes.
     pub async fn open(
         host: Host,
         socket: PathBuf,
         name: String,
         manager: Manager,
+        mut may_wait: impl FnMut() -> Result<()>,
     ) -> Result<(Arc<Self>, Task)> {
         let (door, has_orphans, parts, votes) = Default::default();
         let resource = Arc::new(Self { host, name, manager, door, has_orphans, parts, votes });
@@ -84,17 +88,14 @@ impl Resource {
                 sleep(Duration::from_secs(1)).await;
             }
         });
-        let opened = async {
-            while !resource.door.is_open() {
-                if let Ok(Some(error)) = timeout(Duration::from_millis(2), failed.recv()).await {
-                    return Err(error);
-                }
+        let since = Instant::now();
+        while !resource.door.is_open() {
+            let pause = (since.elapsed() / 8).clamp(Duration::from_millis(2), LOOK_PAUSE_MAX);
+            if let Ok(Some(error)) = timeout(pause, failed.recv()).await {
+                return Err(error);
             }
-            Ok(())
-        };
-        let opened = timeout(OPEN_TIME_MAX, opened).await;
-        let why = format!("its host is not open, or another process is still {:?}", resource.name);
-        opened.map_err(|_| Error::Disconnected(why))??;
+            may_wait()?;
+        }
         Ok((resource, task))
     }
 

@@ -75,9 +75,9 @@ public class JtaTest extends Fixture {
     var nowhere = Rig.DIRECTORY.resolve("nowhere");
     Exception error = assertThrows(AmalgamException.class, () -> Amalgam.connect(nowhere));
     assertTrue(error.getMessage(), error.getMessage().contains(nowhere.toString()));
-    error =
-        assertThrows(AmalgamException.class, () -> amalgam.dataSource("inventory", Rig.mariadb()));
-    assertTrue(error.getMessage(), error.getMessage().contains("inventory"));
+    var taken = "pool-" + cell;
+    error = assertThrows(AmalgamException.class, () -> amalgam.dataSource(taken, Rig.mariadb()));
+    assertTrue(error.getMessage(), error.getMessage().contains(taken));
     Rig.sql("CREATE USER weak@localhost");
     var weak = new MariaDbDataSource(Rig.url().replace("root", "weak"));
     error = assertThrows(SQLException.class, () -> amalgam.dataSource("weak", weak));

@@ -146,7 +146,8 @@ public final class Amalgam implements AutoCloseable {
 
   /**
    * Registers a database, and returns a pool whose connections join the thread's transaction. They
-   * are {@code SERIALIZABLE}, and lock what they read.
+   * are {@code SERIALIZABLE}, and lock what they read. While another process has the name, this
+   * waits to take over, unless its thread is interrupted or this object is closed.
    *
    * @param name its name on this host, which one process has at a time. It must always stand for
    *     the same database

@@ -53,6 +53,9 @@ public final class Resource {
 
   /** Recovery's first call waits until this has returned. */
   synchronized void open() {
+    if (manager.resources.stream().anyMatch(other -> other.name.equals(name))) {
+      throw new AmalgamException(name + " is registered already, and would wait for itself");
+    }
     number = Native.open(manager.host, name, this);
   }
 
