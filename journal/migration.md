@@ -67,6 +67,6 @@ A store with standbys is still forgotten, since it may go on elsewhere. Its back
 After a revert of the owner's host the transaction has one life, of which both histories are told. The judges cannot tell there which history a reply was for, so only the story checks the second rule.
 
 ## Left out
-- The birth host applies its own bound on transactions to remote owners, but no user's share of it.
+- At first the birth host gave remote owners no user's share of it, which was [a hole](bugs/remote-owners-fill-a-birth-host.md).
 - A remote owner that reads too slowly loses its connection, where a local one has its transactions aborted.
 - `amalgam txn` does not show a remote owner's process, and `amalgam shell` cannot name a birth host.

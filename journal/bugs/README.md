@@ -28,7 +28,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [When hundreds of hot keys are past their limit, transactions on cool keys wait too](many-hot-keys-hold-up-cool-ones.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
-|  | [A new gateway's service counts as running although no handler has ever come](new-gateway-without-handlers-counts-as-running.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
@@ -41,7 +40,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
-|  | [A client of two hosts can keep all transactions from beginning on any third](remote-owners-fill-a-birth-host.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
 |  | [A host whose own link and disk are slow can refuse most of its owners](slow-link-holds-back-its-owners.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
@@ -550,6 +548,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | L11 | [`fleet replace` said that a host with data had never run, and its removal was not refused](never-run-was-false.md) | fixed |
 | H15 | [Removing a host that had never started blocked every later rolling restart](never-started-host-left-a-group.md) | fixed |
 |  | [A new authority ended a series of backups](new-authority-ends-the-backup-series.md) | fixed |
+|  | [A new gateway's service counted as running although no handler had ever come](new-gateway-without-handlers-counts-as-running.md) | fixed |
 |  | [A service that had just been named could stay closed on every host](new-service-never-opens.md) | fixed |
 |  | [A host that was added while the service was down was called ready](new-standby-is-ready-but-never-takes-over.md) | fixed |
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](newcomer-pulls-starve-its-own-commits.md) | fixed |
@@ -851,6 +850,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The relay deletes an event whose repeat NATS has not synced, if that has the number of the lost message](relay-takes-a-repeat-for-its-synced-original.md) | fixed |
 |  | [A log that had grown long kept its released files for many seconds](released-files-go-one-at-a-time.md) | fixed |
 |  | [`reload` stopped at the first host that was down](reload-stops-at-a-dead-host.md) | fixed |
+|  | [A client of two hosts could keep all transactions from beginning on any third](remote-owners-fill-a-birth-host.md) | fixed |
 |  | [A removal let the outcome of prepared work be forgotten](removal-forgets-a-commit-that-is-still-prepared.md) | fixed |
 |  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](removal-forgot-earlier-rosters.md) | fixed |
 |  | [`fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet](removal-forgot-smaller-fleets.md) | fixed |
@@ -966,6 +966,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A joined request that commits twice still keeps its second write after the abort, if the pool gives it another connection.](second-commit-on-another-connection-stays.md) | fixed |
 |  | [A second daemon took the socket of a running one, so that processes reached the wrong cluster](second-daemon-steals-the-socket.md) | fixed |
 |  | [Behind a second `Join`, a request seems to have no transaction](second-door-never-joins.md) | fixed |
+|  | [A second Java process gave up on a resource's name after 30 s](second-java-process-gave-up.md) | fixed |
 |  | [A plain read after `get_for_update` lets parallel calls both append to an outdated value](second-read-hides-a-read-for-update.md) | fixed |
 |  | [A second restore called the first one's transactions committed](second-restore-repeats-transaction-ids.md) | fixed |
 |  | [A log that had just been mended was thrown away by the next start](second-salvage-drops-the-mended-log.md) | fixed |

@@ -1,26 +1,28 @@
 ---
-state: open
-kind: security
-note: >
-  Set `user.transactions` so that all hosts of such a user together stay under `transactions_max`.
+state: fixed
 ---
-# A client of two hosts can keep all transactions from beginning on any third
+# A client of two hosts could keep all transactions from beginning on any third
 
-New in 0.4.0. Found by an independent check.
+Found by an independent check, before the release.
 
 ## How it showed
-With `transactions_max = 64`, one user on two hosts named the same [birth host](../../docs/hot-keys.md#another-birth-host), and left its transactions open.
-Each of the two daemons let it have 32. Root's own transactions on the birth host then aborted as `overload`, until the user let go. Nothing is lost, and no answer is wrong.
-
-The user must be among the `clients` or `readers` of two hosts. It needs no entry on the birth host.
+With `transactions_max = 64`, one user on two hosts named the same [birth host](../migration.md), and left its transactions open.
+Each of the two daemons let it have 32. Root's own transactions on the birth host then aborted as `overload`, until the user let go.
 
 ## The cause
-An owner's limits are judged by its own daemon, which gives a user half of what the other users leave. That daemon counts only its own connections.
-The birth host counts remote owners against its `transactions_max`, but gives them no share of it.
+An owner's limits were judged only by its own daemon, which counts only its own connections. So a user's requests and their bytes added up over hosts in the same way.
 
 ## The fix
-None yet. The birth host must count each user's transactions from all hosts, its own included. Half for the remote ones is not enough, since the same user may have the other half there.
-Root and the daemon's user have no such limit, so `RemoteOwner` must say whether the owner is one of them: the plans for a hot store should wait there, and not be refused.
+The birth host counts the transactions, requests and call bytes of each user's remote owners, in `crates/core/src/shares.rs`. Its guard and its core exchange their counts in each turn, and each judges its own owners by the sum.
+`RemoteOwner` says whether the owner has limits. Root and the daemon's user have none, so their plans for a hot store still wait there. Any other user's plans now share one limit at that store's host.
+
+| option | verdict |
+| --- | --- |
+| Half of the host for all remote owners | The same user may have the other half there |
+| Count by user number | One account may have another number on each host, and two accounts the same. So the name counts, where its host knows one |
+| Send remote requests through the guard | It would spend their ages twice, and the core would have to stop in the middle of an input |
+
+The other limits do not add up on a birth host. Connections and buffers are on the owner's host, waits on the server's, and `transaction_s` is for one transaction.
 
 ## Tests
-`test_one_user_of_two_hosts_leaves_room_on_a_third`, in Python, is expected to fail.
+The stories in `shares.rs`, the guard's `what_remote_owners_hold_counts_against_their_user_and_leaves_others_less`, and as root Python's `test_one_user_of_two_hosts_leaves_room_on_a_third`.

@@ -2,17 +2,13 @@
 """Bugs that are still open. Each has a file in journal/bugs."""
 
 import asyncio
-import os
-import subprocess
-import sys
 import time
 from contextlib import suppress
 
 import pytest
-from cluster import eventually
 from helpers import once_async, storing
 
-from amalgam import Aborted, AsyncHost, Host, Overload, Timeout, Vetoed
+from amalgam import Aborted, AsyncHost, Host, Timeout, Vetoed
 
 
 class Stands(Exception):
@@ -81,35 +77,3 @@ async def test_calls_in_turn_commit_beside_a_slow_one(cluster):
             if errors.subgroup(Vetoed):
                 raise Stands from None
             raise
-
-
-GREEDY = """
-import contextlib, os, amalgam
-
-os.setuid(65534)
-host = amalgam.Host(timeout=100).with_birth_host(0)
-with contextlib.ExitStack() as held:
-    with contextlib.suppress(amalgam.Overload):
-        while True:
-            held.enter_context(host.transaction())
-    input()
-"""
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
-@pytest.mark.settings(transactions_max=8)
-def test_one_user_of_two_hosts_leaves_room_on_a_third(cluster):
-    for folder in (cluster.directory.parent, cluster.directory):
-        folder.chmod(0o755)
-    for edge in (1, 2):
-        (folder := cluster.socket(edge).parent).chmod(0o755)
-        text = (folder / "amalgam.toml").read_text().replace("[access]", "")
-        (folder / "amalgam.toml").write_text(f'{text}\n[access]\nclients = ["65534"]\n')
-        cluster.command("reload", "--dir", str(folder))
-        cluster.spawn(edge, sys.executable, "-c", GREEDY, stdin=subprocess.PIPE)
-        eventually(lambda edge=edge: cluster.status(edge).counters["requests_refused"])
-    try:
-        with Host(cluster.socket(0), timeout=6) as host, host.transaction() as tx:
-            tx.call(1, "inventory", "count tea")
-    except (Overload, Timeout) as refusal:
-        raise Stands from refusal

@@ -22,6 +22,7 @@ mod plans;
 pub mod relays;
 pub mod rights;
 mod servers;
+pub mod shares;
 mod stopping;
 mod txn;
 

@@ -24,6 +24,8 @@ pub struct Client {
     pub identity: Arc<Identity>,
     /// All its calls are read-only, whatever their servers' hosts allow.
     pub is_reader: bool,
+    /// The limits for a user apply to it, also on [another birth host](crate::shares).
+    pub is_limited: bool,
 }
 
 /// Who may call one server. Nobody else may, but for the server's own user on its own host.

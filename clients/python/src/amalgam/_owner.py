@@ -150,6 +150,8 @@ class AsyncHost:
         """
         return self._with_stores(Stores(stores))
 
+    # Off by default, for the round trip. Turn it on for a machine that fails more often than the
+    # birth host. See journal/migration.md.
     def with_birth_host(self, host: int | None) -> Self:
         """A host on the same connections, whose transactions are born on that host.
 

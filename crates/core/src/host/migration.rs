@@ -1,13 +1,19 @@
 //! Joins [migration](crate::migration) to the rest of the host.
 
 use amalgam_wire::{
-    HostId,
-    local::Hello,
+    Abort, HostId, Reason,
+    local::{Hello, Request},
     peer::{Forwarded, RemoteOwner},
 };
 
 use super::Host;
-use crate::{SessionId, context::Violation, migration::Visit, rights::Client};
+use crate::{
+    SessionId,
+    context::Violation,
+    migration::{Visit, refuse_over_limit},
+    rights::Client,
+    shares::{Shares, UserId},
+};
 
 impl Host {
     pub(super) fn handle_forwarded(&mut self, from: HostId, message: Forwarded) {
@@ -26,26 +32,60 @@ impl Host {
         match self.stand_ins.poll() {
             Some((session, Visit::Ask(request, owner))) => {
                 owner.into_iter().for_each(|it| self.note_remote_owner(session, it));
-                if let Err(Violation(why)) = self.handle_request(session, *request) {
+                if self.is_within_share(session, &request)
+                    && let Err(Violation(why)) = self.handle_request(session, *request)
+                {
                     unreachable!("no request of a stand-in can break the protocol: {why}");
                 }
             }
-            Some((session, Visit::Leave)) => self.handle_disconnected(session),
+            Some((session, Visit::Leave)) => {
+                self.stand_ins.shares.close(session);
+                self.handle_disconnected(session);
+            }
             None => return false,
         }
         true
     }
 
+    /// What each user holds of this host.
+    pub fn shares(&self) -> &Shares {
+        &self.stand_ins.shares
+    }
+
+    /// For the driver to add what it knows.
+    pub fn shares_mut(&mut self) -> &mut Shares {
+        &mut self.stand_ins.shares
+    }
+
+    /// Refuses the request if it is not.
+    fn is_within_share(&mut self, session: SessionId, request: &Request) -> bool {
+        let Err(why) = self.stand_ins.shares.charge(&self.cx.config, session, request) else {
+            return true;
+        };
+        // A backlog must not keep fresh work out.
+        let has_made_way = matches!(request, Request::Begin(_))
+            && self.bump(session, Abort::new(Reason::Overload, &*why));
+        if !has_made_way {
+            refuse_over_limit(&mut self.cx, session, request, &why);
+        }
+        has_made_way
+    }
+
     /// Whatever its SDK does with an id, it gets that only once it is proved.
     fn note_remote_owner(&mut self, session: SessionId, owner: RemoteOwner) {
-        let RemoteOwner { uid, identity, is_reader } = owner;
+        let is_limited = owner.is_limited();
+        let RemoteOwner { uid, identity, is_reader, .. } = owner;
         if self.sessions.insert(session) {
             let hides_ids = Some(planted!("remote-id-unproved"));
             self.txns.handle_hello(session, &Hello { hides_ids, ..Hello::default() });
             self.note_user(session, uid);
+            if is_limited {
+                let name = identity.as_ref().map_or("", |it| &it.user);
+                self.stand_ins.shares.open(session, UserId::new(name, uid));
+            }
         }
         if let Some(identity) = identity {
-            self.note_client(session, Client { identity: identity.into(), is_reader });
+            self.note_client(session, Client { identity: identity.into(), is_reader, is_limited });
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The answers that a remote owner is owed, and what it is told once they can no longer come.
 
 use amalgam_wire::{
-    Abort, Outcome, Token, TxnId,
+    Abort, Outcome, Reason, Token, TxnId,
     local::{Finished, Issued, Request, Returned},
 };
 
@@ -49,6 +49,22 @@ impl Asked {
                 );
             }
             Self::Begin | Self::Commit(_) => cx.notify(session, finished(tag, why.clone())),
+        }
+    }
+}
+
+/// The birth host answers a request that would take its user over a limit.
+pub(crate) fn refuse_over_limit(
+    cx: &mut Context,
+    session: SessionId,
+    request: &Request,
+    why: &str,
+) {
+    cx.out.count("requests_refused");
+    for (tag, asked) in Asked::by(request) {
+        match asked {
+            Asked::Begin => cx.notify(session, finished(tag, Abort::new(Reason::Overload, why))),
+            _ => cx.refuse(session, tag, why),
         }
     }
 }

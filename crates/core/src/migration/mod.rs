@@ -26,6 +26,7 @@ mod route;
 mod stand_ins;
 
 pub(crate) use self::{
+    asked::refuse_over_limit,
     forwarder::Forwarder,
     heat::Thermometer,
     stand_ins::{StandIns, Visit},

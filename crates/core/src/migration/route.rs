@@ -157,5 +157,6 @@ fn describe(cx: &Context, session: SessionId) -> RemoteOwner {
         uid: cx.user(session),
         identity: client.map(|it| (*it.identity).clone()),
         is_reader: client.is_some_and(|it| it.is_reader),
+        is_limited: client.is_some_and(|it| it.is_limited).then_some(true),
     }
 }

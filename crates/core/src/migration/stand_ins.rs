@@ -11,7 +11,7 @@ use prost::Message;
 use rustc_hash::FxHashMap;
 
 use super::channel::{Arrival, Channel, TICK};
-use crate::{SessionId, Time, context::Context};
+use crate::{SessionId, Time, context::Context, shares::Shares};
 
 /// A channel, by its owners' host and its id.
 type Key = (HostId, u64);
@@ -24,6 +24,7 @@ pub(crate) struct StandIns {
     sessions_made: u64,
     visits: VecDeque<(SessionId, Visit)>,
     tick_at: Time,
+    pub shares: Shares,
 }
 
 /// What a stand-in does.
@@ -69,6 +70,7 @@ impl StandIns {
     /// Passes on what the host has told a stand-in.
     pub fn handle_notice(&mut self, cx: &mut Context, session: SessionId, notice: Notice) {
         let Some(&(key, connection)) = self.owners.get(&session) else { return };
+        self.shares.settle(session, &notice);
         let (channel, _) = self.channels.get_mut(&key).expect("its owners go with it");
         let told = OwnerNotice { connection, notice: NoticeFrame { notice: Some(notice) } };
         channel.send(cx, told.encode_to_vec().into());

@@ -45,6 +45,7 @@ mod scene;
 mod seals;
 mod second_guards;
 mod set_back;
+mod shares;
 mod six_recovery;
 mod six_replicas;
 mod stage;

@@ -3,15 +3,13 @@
 
 use std::time::Duration;
 
+use amalgam_core::shares::{Allowance, TRANSACTIONS_MIN, WORDS, half_of};
 use serde::{Deserialize, Deserializer};
 
 use super::settings::within;
 
 /// The largest number that TOML has.
 const LIMIT_MAX: u64 = i64::MAX as u64;
-
-/// A transaction counts twice while it makes a checkpoint.
-const CHECKPOINT: usize = 2;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -43,7 +41,7 @@ struct Shares {
     waits: Option<usize>,
 }
 
-/// What a connection holds of the daemon.
+/// What a connection holds of the daemon. The first three are in the order of [`WORDS`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Resource {
     Transactions,
@@ -60,9 +58,7 @@ impl Resource {
     /// What it is, and its key.
     pub fn words(self) -> (&'static str, &'static str) {
         match self {
-            Self::Transactions => ("unfinished transactions", "transactions"),
-            Self::Requests => ("unanswered requests", "requests"),
-            Self::CallBytes => ("bytes in unanswered calls", "call_mib"),
+            Self::Transactions | Self::Requests | Self::CallBytes => WORDS[self as usize],
             Self::BufferBytes => ("bytes unread or half sent", "buffer_mib"),
             Self::Waits => ("reported queues and claims", "waits"),
         }
@@ -84,11 +80,23 @@ impl Default for Limits {
 
 impl Limits {
     pub fn per_connection(&self, transactions_max: usize) -> Amounts {
-        self.connection.or([(transactions_max * 3 / 4).max(CHECKPOINT), 8192, 32, 64, 3 << 15])
+        self.connection.or([
+            (transactions_max * 3 / 4).max(TRANSACTIONS_MIN),
+            8192,
+            32,
+            64,
+            3 << 15,
+        ])
     }
 
     pub fn per_user(&self, transactions_max: usize) -> Amounts {
-        self.user.or([(transactions_max / 2).max(CHECKPOINT), 8192, 32, 128, 1 << 16])
+        self.user.or([half_of(transactions_max), 8192, 32, 128, 1 << 16])
+    }
+
+    /// Those of a user's limits that its owners on other hosts count against.
+    pub fn allowance(&self) -> Allowance {
+        let [_, requests, call_bytes, ..] = self.per_user(0);
+        Allowance { transactions: self.user.transactions, requests, call_bytes }
     }
 
     pub fn transaction_time(&self) -> Duration {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use amalgam_core::shares::UserId;
 use amalgam_wire::{
     Outcome, TxnId,
     local::{Notice, Plan},
@@ -17,8 +18,11 @@ const AGES_MAX: usize = 1 << 14;
 pub struct User {
     /// A trusted user has limits only for each connection, and may give its retries any age.
     pub is_trusted: bool,
+    pub id: UserId,
     pub connections: usize,
     pub used: Amounts,
+    /// What its owners on other hosts hold here besides.
+    pub remote: Amounts,
     /// How much of the event loop it has had, and in which turn.
     pub effort: (u64, usize),
     /// The ages of its tries that failed. Each may be claimed by one retry.
@@ -88,6 +92,10 @@ pub enum Debt {
 }
 
 impl User {
+    pub fn total(&self, at: usize) -> usize {
+        self.used[at] + self.remote[at]
+    }
+
     fn allow_retry(&mut self, age: u64) {
         if self.ages.len() == AGES_MAX {
             self.ages.clear();

@@ -1,5 +1,6 @@
 //! What becomes of one request. Whether it fits the transaction that it names is for the core to say.
 
+use amalgam_core::shares::call_bytes;
 use amalgam_wire::{
     Abort, NEVER_BEGUN, Outcome, Reason, TxnId,
     local::{Begin, Call, Finished, Issue, Notice, Refused, Request},
@@ -195,7 +196,7 @@ impl Guard {
     /// transactions, and for questions about outcomes.
     fn check_half(&self, client: &Client, resource: Resource) -> Result<(), String> {
         let (at, user) = (resource as usize, &self.users[&client.identity.uid]);
-        self.check_amounts(client, resource, 2 * client.account.used[at], 2 * user.used[at])
+        self.check_amounts(client, resource, 2 * client.account.used[at], 2 * user.total(at))
             .map_err(|why| format!("plans begin only within half of this limit: {why}"))
     }
 
@@ -213,10 +214,6 @@ impl Guard {
             self.check(client, Resource::Transactions)
         })
     }
-}
-
-pub(super) fn call_bytes(call: &Call) -> usize {
-    call.payload.len() + call.service.len() + size_of_val(call.tasks.as_slice())
 }
 
 fn overload(tag: u64, why: String) -> Ruling {

@@ -8,6 +8,7 @@ mod built_in;
 #[cfg(test)]
 mod fuzz;
 mod judge;
+mod remote;
 mod shortage;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ mod turns;
 
 use std::collections::hash_map::Entry;
 
-use amalgam_core::{deadlock::Entries, rights};
+use amalgam_core::{deadlock::Entries, rights, shares::UserId};
 use amalgam_wire::local::Notice;
 use rustc_hash::FxHashMap;
 
@@ -32,6 +33,8 @@ pub struct Guard {
     transactions_max: usize,
     /// Only those that the policy has admitted, so strangers cannot make it grow.
     users: FxHashMap<u32, User>,
+    /// Those of the owners on other hosts, of all users that have limits.
+    remote_transactions: usize,
     /// The connections of each.
     processes: FxHashMap<i32, usize>,
     turn: u64,
@@ -69,6 +72,7 @@ impl Guard {
             per_connection: limits.per_connection(transactions_max),
             per_user: limits.per_user(transactions_max),
             users: FxHashMap::default(),
+            remote_transactions: 0,
             processes: FxHashMap::default(),
             turn: 0,
             host: 0,
@@ -109,7 +113,8 @@ impl Guard {
         let user = self.access.name_of(identity).unwrap_or_default().into();
         let shown =
             amalgam_wire::Identity { user, uid: identity.uid, host: self.host, server: None };
-        rights::Client { identity: shown.into(), is_reader: self.access.is_reader(identity) }
+        let (is_reader, is_limited) = (self.access.is_reader(identity), !identity.is_trusted);
+        rights::Client { identity: shown.into(), is_reader, is_limited }
     }
 
     /// `room` is how many connections the daemon can have. Nobody gets more than half of them.
@@ -120,6 +125,7 @@ impl Guard {
             return Err(format!("user {uid} is not named in this host's [access]"));
         }
         let user = self.users.entry(uid).or_insert_with(|| User { is_trusted, ..User::default() });
+        user.id = UserId::new(self.access.name_of(&identity).unwrap_or_default(), uid);
         if !is_trusted && user.connections >= self.limits.connections_per_user.min(room / 2) {
             return Err(format!("user {uid} has {} connections already", user.connections));
         }
@@ -208,7 +214,7 @@ impl Guard {
 
     fn check(&self, client: &Client, resource: Resource) -> Result<(), String> {
         let (at, user) = (resource as usize, &self.users[&client.identity.uid]);
-        self.check_amounts(client, resource, client.account.used[at], user.used[at])
+        self.check_amounts(client, resource, client.account.used[at], user.total(at))
     }
 
     fn check_amounts(
@@ -224,8 +230,10 @@ impl Guard {
                 let others = (self.users.iter())
                     .filter(|&(&uid, it)| uid != client.identity.uid && !it.is_trusted);
                 // What they have handed over may have ended unnoticed.
-                let others =
+                let here: usize =
                     others.map(|(_, it)| it.used[at].saturating_sub(it.offered.len())).sum();
+                let own_remote = self.users[&client.identity.uid].remote[at];
+                let others = here + self.remote_transactions.saturating_sub(own_remote);
                 self.limits.per_user(self.transactions_max.saturating_sub(others))[at]
             }
             _ => self.per_user[at],

@@ -1,8 +1,9 @@
 //! A service makes requests for its callers' sake, and one of those can use up its limits.
 
+use amalgam_core::shares::call_bytes;
 use amalgam_wire::{TxnId, local::Request};
 
-use super::{Client, Guard, judge::call_bytes};
+use super::{Client, Guard};
 use crate::config::Resource;
 
 /// A limit that keeps out a request which is made for a caller.
@@ -31,7 +32,7 @@ impl Guard {
         let needs = [(Resource::Requests, requests), (Resource::CallBytes, bytes)];
         needs.into_iter().filter(|&(_, amount)| amount > 0).find_map(|(resource, amount)| {
             let at = resource as usize;
-            let (own, of_user) = (client.account.used[at] + amount, user.used[at] + amount);
+            let (own, of_user) = (client.account.used[at] + amount, user.total(at) + amount);
             let why = self.check_amounts(client, resource, own, of_user).err()?;
             Some(Shortage { resource, amount, is_of_user: own <= self.per_connection[at], why })
         })
@@ -41,7 +42,7 @@ impl Guard {
     pub(super) fn check_token(&self, client: &Client) -> Result<(), String> {
         let (at, user) = (Resource::Requests as usize, &self.users[&client.identity.uid]);
         let own = client.account.used[at].saturating_sub(self.per_connection[at] / 16);
-        let of_user = user.used[at].saturating_sub(self.per_user[at] / 16);
+        let of_user = user.total(at).saturating_sub(self.per_user[at] / 16);
         self.check_amounts(client, Resource::Requests, own, of_user)
     }
 

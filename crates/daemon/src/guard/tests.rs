@@ -256,3 +256,19 @@ fn one_that_overdraws_its_share_sits_out_as_many_turns() {
     });
     assert_eq!(turns, Some(4));
 }
+
+#[test]
+fn what_remote_owners_hold_counts_against_their_user_and_leaves_others_less() {
+    let mut guard = guard("");
+    let clients = [1, 2].map(|uid| client(&mut guard, uid));
+    // As its other hosts would show it, with the name that this machine may have for it.
+    let shown = guard.vouch_for(&clients[0]).identity;
+    guard.note_remote(&[(UserId::new(&shown.user, shown.uid), [2040, 0, 0])].into());
+    let takes = clients.map(|mut client| {
+        assert!(guard.vouch_for(&client).is_limited);
+        (0..).take_while(|&id| begin(&mut guard, &mut client, id, None).is_some()).count()
+    });
+    assert_eq!(takes, [8, 1024]);
+    let root = client(&mut guard, 0);
+    assert!(!guard.vouch_for(&root).is_limited);
+}

@@ -22,10 +22,16 @@ enum Progress {
 
 impl Sessions {
     pub fn serve(&mut self, host: &mut Host, turn: &Turn) {
+        self.guard.note_remote(host.shares().remote());
+        if host.shares().has_refused() {
+            self.guard.forget_ended_offers(|txn| host.is_active(txn));
+        }
         if !self.waiting.is_empty() {
             self.serve_waiting(host, turn);
         }
         self.finish_reloads(host, turn);
+        // Only serving adds to it, so the next turn's remote owners never find too little.
+        self.guard.report_local(host.shares_mut());
     }
 
     fn serve_waiting(&mut self, host: &mut Host, turn: &Turn) {

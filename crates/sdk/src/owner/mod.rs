@@ -164,6 +164,8 @@ impl Host {
     /// [checkpoint](Transaction::checkpoint) or be [handed over](Transaction::hand_over).
     ///
     /// Without this they are born here, except for plans that call a hot store, which are born at that store.
+    /// It is off by default for that round trip: turn it on for a machine that fails more often than the birth host.
+    /// See `journal/migration.md`.
     pub fn with_birth_host(&self, host: HostId) -> Self {
         Self { birth_host: Some(host), ..self.clone() }
     }
