@@ -11,6 +11,10 @@ A build is 'NAME: [VARIABLE=VALUE ...] BINARY [OPTION ...]'. Its options go to `
 `--seconds`, `--warm-up` and `--rate-each`, which replace those of the series. If you put the word
 `bare` among the builds, the bare pattern is played only there.
 
+Runs that need other options of the series are other series. Start them all at once, each with its
+own --port, with --after and the port of the one before, and with two values of --host-port in turn.
+Then the hosts of each start while the one before is ending.
+
 The machines share files through the first one, over plain HTTP, so this is for trusted networks.
 """
 

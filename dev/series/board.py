@@ -7,6 +7,7 @@ import shutil
 import sys
 import threading
 import time
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -94,6 +95,14 @@ class Board:
     def get(self, key: str, patience: float = 3600) -> Any:
         body = self.get_bytes(key, patience)
         return body and json.loads(body)
+
+
+def wait_for_other_series(port: int | None, key: str) -> None:
+    """Returns once the series on this machine's port has left that file, or if there is none."""
+    if port:
+        with suppress(OSError), closing(http.client.HTTPConnection("127.0.0.1", port)) as line:
+            line.request("GET", f"/{key}", None, {"Patience": str(24 * 3600)})
+            line.getresponse()
 
 
 def encode(value: object) -> bytes:

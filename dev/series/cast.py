@@ -1,9 +1,10 @@
 """Which machine runs which hosts, and which runs their owners."""
 
-import statistics
+import math
 from argparse import Namespace
 
 from chores import Json
+from survey import harms
 
 
 def choose_players(args: Namespace, survey: dict[int, Json]) -> list[int]:
@@ -12,10 +13,8 @@ def choose_players(args: Namespace, survey: dict[int, Json]) -> list[int]:
     failing = [it for it in failing if it not in args.leave_out]
     usable = [it for it in range(len(args.machines)) if it not in args.leave_out]
     if survey and len(usable) > args.players:
-        usual = statistics.median(it["speed"] for it in survey.values())
-        # Time that is withheld comes in stalls, which cost far more than an evenly slow processor.
-        harm = {at: 3 * it["stolen"] + 1 - min(1, it["speed"] / usual) for at, it in survey.items()}
-        usable.sort(key=lambda it: (it == 0, it not in failing, harm.get(it, 9)))
+        harm = harms(survey)
+        usable.sort(key=lambda it: (it == 0, it not in failing, harm.get(it, math.inf)))
     players = usable[: args.players]
     sound = sorted(it for it in players if it not in failing)
     failing = [it for it in players if it in failing]

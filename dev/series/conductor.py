@@ -15,16 +15,19 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import pairwise
 from typing import Any
 
-from board import BoardServer
+from board import BoardServer, wait_for_other_series
 from cast import Cast, choose_players
-from chores import CHORE_S, Json, in_background, say
+from chores import CHORE_S, Json, in_background, say, sleep_until
+from jams import wait_for_jam
 from machine import ENDING_S
 from meters import metrics_address
 from options import Build, Run
 from table import Row, tabulate
 
 # From the word to begin, for it to reach every machine. The bare pattern starts up in that time.
-CUE_S, BARE_CUE_S, CUE_S_EACH = 1.5, 2.5, 0.004
+CUE_S, BARE_CUE_S, CUE_S_EACH = 0.3, 2.5, 0.001
+# After the load, the machines are left alone for so long before the next series starts its hosts.
+CALM_S = 1
 # A machine's processes do not all stop at the moment of its last heartbeat.
 OUTAGE_MARGIN_S = 0.1
 # A shorter silence is a stall, which no fault excuses.
@@ -55,6 +58,7 @@ class Conductor:
         return {machine: it for machine, it in values.items() if it is not None}
 
     def conduct(self, runs: list[Run]) -> bool:
+        wait_for_other_series(self.args.after, "begun")
         self.cast = Cast(self.args, self.choose())
         self.board.put("players", self.cast.players)
         maker, judge = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
@@ -63,17 +67,21 @@ class Conductor:
         ]
         checks: list[Future[None]] = []
         try:
+            wait_for_other_series(self.args.after, "loaded")
+            self.board.put("free")
             for run, cluster in zip(runs, clusters, strict=True):
                 # A machine that takes part in the runs does nothing else meanwhile.
                 for chore in [*clusters, *checks] if 0 in self.cast.everybody else [cluster]:
                     if chore:
                         chore.result()
-                self.rows.append(row := self.perform(run))
+                self.rows.append(row := self.perform(run, is_last=run is runs[-1]))
                 say(f"{run.name}: {row.first_look()}")
                 checks.append(judge.submit(self.judge, row))
             self.gather("left", self.cast.everybody, time.time() + CHORE_S)
             say("only the checks are left, which need no other machine")
         finally:
+            for key in "begun", "loaded", "over":
+                self.board.put(key)
             for check in checks:
                 check.result()
             print(tabulate(self.rows))
@@ -107,42 +115,66 @@ class Conductor:
     def cue(self, seconds: float) -> int:
         return math.ceil(time.time() + seconds + CUE_S_EACH * len(self.cast.everybody))
 
-    def perform(self, run: Run) -> Row:
+    def perform(self, run: Run, is_last: bool) -> Row:
         args, board = self.args, self.board
         everybody = self.cast.everybody if run.build else self.cast.players
         recorders = list(self.cast.recorders) if run.build else everybody
         # The machines may still be busy with another series.
         self.meet(run, "lined-up", everybody, CHORE_S if self.rows else 3600)
+        if args.start_up or not run.build:
+            wait_for_other_series(args.after, "over")
         start = self.cue((args.start_up or 0) if run.build else BARE_CUE_S)
         board.put(f"{run.name}.lined-up", start)
         if run.build:
             self.meet(run, "ready", recorders, 2 * CHORE_S)
+            wait_for_other_series(args.after, "over")
             start = start if args.start_up else self.cue(CUE_S)
             board.put(f"{run.name}.ready", start)
         say(f"{run.name} begins at {start}")
+        board.put("begun")
+        notes: list[str] = []
+        in_background(self.follow_load, run, start, is_last, notes)
         deadline = start + run.length + args.drain + ENDING_S + CHORE_S / 4
         self.gather(f"{run.name}.result", recorders, deadline)
         board.put(f"{run.name}.recorded")
         results = self.gather(f"{run.name}.result", everybody, time.time() + CHORE_S / 8)
         board.put(f"{run.name}.failure", "" if len(results) == len(everybody) else "results lack")
         board.put(f"{run.name}.over")
+        if is_last:
+            board.put("over")
         row = Row(run, self.cast, start, list(results.values()), board.get(f"{run.name}.failure"))
+        row.notes += notes
         row.outages = self.outages(start, run.length) if run.build else []
         return row
+
+    def follow_load(self, run: Run, start: int, is_last: bool, notes: list[str]) -> None:
+        end: float = start + run.length
+        if run.build and self.args.jam:
+            hosts = [self.metrics_of(it) for it in range(self.cast.hosts)]
+            if wait_for_jam(run, start, hosts, self.args.jam):
+                self.board.put(f"{run.name}.jammed")
+                end = time.time()
+                notes.append(f"it jammed, and was ended {end - start:.0f} s after its start")
+                say(f"{run.name}: {notes[-1]}")
+        sleep_until(end + CALM_S)
+        if is_last:
+            self.board.put("loaded")
+
+    def metrics_of(self, host: int) -> str:
+        return metrics_address(self.args, self.cast.players[host // self.args.hosts_each], host)
 
     def make_cluster(self, run: Run, build: Build) -> None:
         args, cast, cluster = self.args, self.cast, self.board.directory / "cluster"
         init = [build.binary, "init", "--dir", str(cluster), "--hosts", str(cast.hosts)]
         init += ["--machines", ",".join(args.machines[it] for it in cast.players)]
-        init += build.init_options
+        init += ["--port", str(args.host_port), *build.init_options]
         made = subprocess.run(init, capture_output=True, text=True, env=build.environment)
         if made.returncode:
             raise RuntimeError(f"init failed: {made.stderr[-500:]}")
         for host in range(cast.hosts):
             config = cluster / f"host-{host}/amalgam.toml"
             text = config.read_text().replace("[settings]\n", f"[settings]\n{build.settings}")
-            machine = args.machines[cast.players[host // args.hosts_each]]
-            config.write_text(f'metrics = "{metrics_address(machine, host)}"\n{text}')
+            config.write_text(f'metrics = "{self.metrics_of(host)}"\n{text}')
 
         def pack(machine: int) -> None:
             names = ["cluster.toml", "authority.pem"]

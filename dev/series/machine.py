@@ -55,8 +55,11 @@ class Machine:
         args = self.args
         self.board.put(f"here.{args.index}")
         if self.board.get("survey") and not self.board.get("players", 0):
-            self.board.put(f"surveyed.{args.index}", survey.measure())
+            others = args.machines[args.index + 1 :] + args.machines[: args.index]
+            figures = survey.measure(self.echo, others, self.directory)
+            self.board.put(f"surveyed.{args.index}", figures)
         self.cast = Cast(args, self.board.get("players"))
+        self.board.get("free")
         if args.index in self.cast.players and args.index in args.cut + args.power_loss + args.wipe:
             in_background(self.beat)
         for run in runs:
@@ -76,8 +79,11 @@ class Machine:
             time.sleep(max(HEARTBEAT_S, len(args.cut + args.power_loss) / HEARTBEATS_MAX))
 
     def hosts(self) -> list[str]:
-        name = self.args.machines[self.args.index]
-        return [metrics_address(name, it) for it in self.cast.hosts_of(self.args.index)]
+        args = self.args
+        return [metrics_address(args, args.index, it) for it in self.cast.hosts_of(args.index)]
+
+    def meter(self, run: Run, start: int) -> Meter:
+        return Meter(self.hosts(), self.args.host_port, start + run.warm_up, run.seconds)
 
     def note(self, phase: str) -> None:
         self.result["times"][phase] = time.time()
@@ -106,7 +112,7 @@ class Machine:
         command = [args.lab, "bare", *self.size(run), "--start-at", start, "--latencies", latencies]
         command += ["--machines", ",".join(args.machines[it] for it in players)]
         command += ["--machine", players.index(args.index), "--data", self.directory]
-        meter = Meter(self.hosts(), start + run.warm_up, run.seconds)
+        meter = self.meter(run, start)
         if self.watch(run, self.start(run, "load", command), start):
             self.result["latencies"] = json.loads(latencies.read_text())
         self.board.put(f"{run.name}.result.{args.index}", self.result | meter.result)
@@ -129,7 +135,9 @@ class Machine:
             owners, start = self.start_owners(run, command, start)
         else:
             start = self.board.get(f"{run.name}.ready")
-        meter = Meter(self.hosts(), start + run.warm_up, run.seconds)
+        meter = self.meter(run, start)
+        if args.jam:
+            in_background(self.stop_if_jammed, run, meter, owners)
         if args.index in args.profile:
             in_background(self.profile, run, start)
         if owners:
@@ -187,6 +195,12 @@ class Machine:
         if owners.stdin and owners.poll() is None:
             os.write(owners.stdin.fileno(), b"%d\n" % start)
         return owners, start
+
+    def stop_if_jammed(self, run: Run, meter: Meter, owners: Process | None) -> None:
+        if self.board.get(f"{run.name}.jammed"):
+            meter.stop()
+            if owners and owners.stdin and owners.poll() is None:
+                os.write(owners.stdin.fileno(), b"stop\n")
 
     def record(self, run: Run, owners: Process, start: int, history: Path) -> None:
         if self.watch(run, owners, start):

@@ -5,6 +5,7 @@ import socket
 import subprocess
 import time
 import urllib.request
+from argparse import Namespace
 from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
@@ -14,14 +15,14 @@ from chores import Json, in_background, sleep_until
 
 Readings = dict[str, float]
 
-# What `init` gives to the first host of each machine.
-HOST_PORT = 7400
+METRICS_PORT_OFFSET = 4000
 ROLES = {"daemon": "daemon", "cells": "services", "bench": "owners", "bare": "owners"}
 CPU_COLUMNS = ["user", "nice", "system", "idle", "io_wait", "irq", "soft_irq", "stolen"]
 
 
-def metrics_address(machine: str, host: int) -> str:
-    return f"{socket.gethostbyname(machine)}:{11000 + host}"
+def metrics_address(args: Namespace, machine: int, host: int) -> str:
+    port = args.host_port + METRICS_PORT_OFFSET + host % args.hosts_each
+    return f"{socket.gethostbyname(args.machines[machine])}:{port}"
 
 
 def read_cpu() -> Readings:
@@ -76,12 +77,9 @@ def by_role(
     return {name: it for name, it in used.items() if it}
 
 
-def read_links(hosts_each: int) -> Readings:
+def read_links(ports: range) -> Readings:
     """What each link between hosts has sent."""
-    ends = (
-        f"( {it} >= :{HOST_PORT} and {it} < :{HOST_PORT + hosts_each} )"
-        for it in ("sport", "dport")
-    )
+    ends = (f"( {it} >= :{ports.start} and {it} < :{ports.stop} )" for it in ("sport", "dport"))
     links = subprocess.check_output(["ss", "-tineOH", " or ".join(ends)], text=True)
     readings = {}
     for link in links.splitlines():
@@ -122,31 +120,36 @@ class Meter:
     """Reads everything at both ends of the timed seconds, and what is cheap in each of them.
     The hosts are given by the addresses of their metrics."""
 
-    def __init__(self, hosts: list[str], timed_from: float, seconds: int) -> None:
+    def __init__(self, hosts: list[str], port: int, timed_from: float, seconds: int) -> None:
+        self.ports = range(port, port + len(hosts))
         # A little early, since the owners' threads end with the load and take their counts along.
         self.hosts, self.timed_from, self.seconds = hosts, timed_from - 0.2, seconds
         self.result: Json = {}
         if time.time() < timed_from:
             in_background(self.run)
 
+    def stop(self) -> None:
+        """At the end of this second."""
+        self.seconds = 0
+
     def run(self) -> None:
         sleep_until(self.timed_from - 0.5)
         threads = find_threads()
         loops = {thread: role for thread, role in threads.items() if role == "loop"}
         sleep_until(self.timed_from - 0.1)
-        daemons, links = [scrape(it) for it in self.hosts], read_links(len(self.hosts))
+        daemons, links = [scrape(it) for it in self.hosts], read_links(self.ports)
         sleep_until(self.timed_from)
         first = last = read_machine(), read_threads(threads)
-        seconds = []
-        for second in range(self.seconds):
-            sleep_until(self.timed_from + second + 1)
+        seconds: list[Readings] = []
+        while not seconds or len(seconds) < self.seconds:
+            sleep_until(self.timed_from + len(seconds) + 1)
             now = read_machine(), read_threads(loops)
             seconds.append(since(last[0], now[0]) | by_role(loops, last[1], now[1]))
             last = now
         threads = find_threads()
         used = since(first[0], last[0]) | by_role(threads, first[1], read_threads(threads))
         later = [scrape(it) for it in self.hosts]
-        for name, count in since(links, read_links(len(self.hosts))).items():
+        for name, count in since(links, read_links(self.ports)).items():
             used[name.split()[0]] = used.get(name.split()[0], 0) + count
         for before, after in zip(daemons, later, strict=True):
             for name, count in since(before, after).items():

@@ -83,6 +83,9 @@ def parse(description: str | None) -> Namespace:
     add("--start-up", type=int, help="for builds before 0.4.0: seconds that hosts get to start")
     add("--players", type=int, help="use only so many: all but the first and the slowest (all)")
     add("--port", type=int, default=9900, help="this one and the next are the series' own (9900)")
+    add("--host-port", type=int, default=7400, help="of each machine's first host (7400)")
+    add("--after", type=int, metavar="PORT", help="of the series that plays before this one")
+    add("--jam", type=float, metavar="SHARE", help="end a run once less than this share commits")
     for name, text in {
         "--leave-out": "machines that run no hosts, such as 3,7-9",
         "--cut": "that you will cut off once in each run",

@@ -27,8 +27,9 @@ def stolen_percent(result: Json) -> float:
     return 100 * used["stolen"] / sum(used[it] for it in CPU_COLUMNS)
 
 
-def figures(run: Run, start: int, result: Json, roles: list[str]) -> dict[str, float]:
+def figures(start: int, result: Json, roles: list[str]) -> dict[str, float]:
     used: dict[str, float] = defaultdict(float, result["used"])
+    length = len(result["seconds"])
     latency = result.get("own", {}).get("latency", {})
     each = {
         f"owners' {it}, ms": (latency[f"{it}_us"] or math.inf) / 1000
@@ -39,15 +40,15 @@ def figures(run: Run, start: int, result: Json, roles: list[str]) -> dict[str, f
     seconds = {"busy": sum(used[it] for it in BUSY), "idle": used["idle"] + used["io_wait"]}
     seconds |= {it: used[it] for it in ("user", "system", "soft_irq")}
     seconds |= {f"{it} {state}": used[f"{it}.{state}"] for it in roles for state in STATES}
-    each |= {f"{name}, % of a core": 100 * it / run.seconds for name, it in seconds.items()}
-    each["some thread queued, %"] = 100 * used["cpu_pressure"] / run.seconds
+    each |= {f"{name}, % of a core": 100 * it / length for name, it in seconds.items()}
+    each["some thread queued, %"] = 100 * used["cpu_pressure"] / length
     if fsyncs := used["fsync_duration_seconds_count"]:
-        each["fsyncs a second"] = fsyncs / run.seconds
+        each["fsyncs a second"] = fsyncs / length
         each["mean fsync, ms"] = 1000 * used["fsync_duration_seconds_sum"] / fsyncs
-        each["forces a second"] = used["forces_total"] / run.seconds
-        each["segments a second"] = used["segs_out"] / run.seconds
-        each["sent again a second"] = used["retrans"] / run.seconds
-        each["kB sent a second"] = used["bytes_sent"] / run.seconds / 1000
+        each["forces a second"] = used["forces_total"] / length
+        each["segments a second"] = used["segs_out"] / length
+        each["sent again a second"] = used["retrans"] / length
+        each["kB sent a second"] = used["bytes_sent"] / length / 1000
         each["daemons' MB"] = result["memory"]["daemons"]
     each["machine's MB"] = result["memory"]["used"]
     each["idle round trip, ms"] = 1000 * (result["round_trip"] or math.inf)
@@ -59,12 +60,12 @@ STATES = "running", "queued"
 
 def tabulate(run: Run, start: int, results: list[Json]) -> str:
     totals = sum((Counter(it["used"]) for it in results), Counter[str]())
-    least = SHARE_MIN * run.seconds * len(results)
+    least = SHARE_MIN * sum(len(it["seconds"]) for it in results)
     running = [
         name for name, it in totals.most_common() if name.endswith(".running") and it > least
     ]
     roles = [it.removesuffix(".running") for it in running]
-    machines = {it["machine"]: figures(run, start, it, roles) for it in results}
+    machines = {it["machine"]: figures(start, it, roles) for it in results}
     slowest = sorted(machines, key=lambda it: -machines[it].get("owners' p99, ms", 0))
     slowest = slowest[:SLOWEST_SHOWN]
     lines = [[run.name, "median", "90%", "last", *(f"machine {it}" for it in slowest)]]

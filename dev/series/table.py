@@ -83,7 +83,7 @@ class Row:
                 count = report["latency"]["count"]
                 cells["writes"] = f"{self.total('packets_total') / count:.1f}"
                 cells["segments"] = f"{self.total('segs_out') / count:.1f}"
-                disk_seconds = self.run.seconds * self.cast.hosts
+                disk_seconds = len(self.metered[0]["seconds"]) * self.cast.hosts
                 cells["fsyncs/s"] = f"{self.total('fsyncs_total') / disk_seconds:.0f}"
             cells["checker"] = "BROKEN" if report["verdict"]["broken"] else "clean"
             aborts = ", ".join(f"{count} {reason}" for reason, count in report["aborts"].items())

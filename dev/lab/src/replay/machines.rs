@@ -18,6 +18,8 @@ use crate::{
     trace::Op,
 };
 
+pub const START_PASSED: &str = "the start time had passed before the cluster was ready";
+
 const CLOCK_SAMPLES_IN_ALL: usize = 3200;
 /// Each machine reads the clock so much later than the one before.
 const CLOCK_TURN: Duration = Duration::from_millis(4);
@@ -162,9 +164,8 @@ impl Reading {
 
     /// A clock that shows 0 at this time of day.
     pub fn clock_from(self, start: Duration) -> Result<Clock> {
-        let zero = self.at + start.saturating_sub(self.time_of_day);
-        ensure!(zero > Instant::now(), "the start time had passed before the cluster was ready");
-        Ok(Clock { zero })
+        let ahead = start.checked_sub(self.time_of_day).context(START_PASSED)?;
+        Ok(Clock { zero: self.at + ahead })
     }
 
     /// How far the clocks of two machines may have differed between this reading and a `later` one. Each

@@ -37,7 +37,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use machines::{Machines, Milestone, Reading};
+use machines::{Machines, Milestone, Reading, START_PASSED};
 pub use meter::{ByRole, Usage};
 use nix::{sched::sched_setaffinity, unistd::Pid};
 pub use options::{Options, Share};
@@ -185,10 +185,15 @@ impl Driver<'_> {
             Some(seconds) => reading.clock_from(Duration::from_secs(seconds))?,
             None => Clock { zero: Instant::now() + HEAD_START },
         };
+        // A machine that hears its cue late catches up, so the cue needs no time to spare.
+        ensure!(options.start_at.is_none() || clock.zero > Instant::now(), START_PASSED);
         let faults = trace.faults.iter().map(|line| line.fault.clone());
         let faults = (!options.owners_only).then(|| faults.collect());
         let run = Run::new(clock, trace.header.hosts, faults).giving_up_at(options.give_up_at);
         let run = &Arc::new(run);
+        if options.start_on_cue {
+            cut_short_on_cue(run.clone());
+        }
         let (report, attempts) = mpsc::sync_channel(UNRECORDED_MAX);
         let loads_ended = vec![OnceLock::new(); workers.len()];
         let mut recorder = Recorder::default();
@@ -265,7 +270,14 @@ impl Driver<'_> {
         let quiet = self.stage.wait_until_quiet(self.patience());
         // A cluster that has stalled is still asked, briefly, since it must never answer wrongly.
         let patience = if quiet.is_ok() { RECOVERY_PATIENCE / 3 } else { Duration::from_secs(1) };
-        quiet.and(self.runtime.block_on(finals::read(written, &self.stage.sockets, patience, sink)))
+        let Stage { sockets, header, .. } = self.stage;
+        quiet.and(self.runtime.block_on(finals::read(
+            written,
+            sockets,
+            header.hosts,
+            patience,
+            sink,
+        )))
     }
 }
 
@@ -275,6 +287,10 @@ fn wait_for_cue() -> Result<u64> {
     let line =
         std::io::stdin().lines().next().context("the input ended without a start time")??;
     line.trim().parse().with_context(|| format!("{line:?} is not a time in seconds since 1970"))
+}
+
+fn cut_short_on_cue(run: Arc<Run>) {
+    thread::spawn(move || std::io::stdin().lines().next().map(|_| run.cut_short()));
 }
 
 /// Until the load ends, looks out for processes that die.

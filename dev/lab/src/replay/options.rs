@@ -55,7 +55,8 @@ pub struct Options {
     /// When the run begins, in seconds since 1970; the same on every machine
     #[arg(long, value_name = "SECONDS", help_heading = SEVERAL)]
     pub start_at: Option<u64>,
-    /// Print "ready" once all machines are, and only then read that time from standard input
+    /// Print "ready" once all machines are, and only then read that time from standard input. A second
+    /// line there ends the load early
     #[arg(long, requires = "share", conflicts_with = "start_at", help_heading = SEVERAL)]
     pub start_on_cue: bool,
     /// So long into the run, stop retrying, and wait only briefly for hosts to recover. This ends a jam

@@ -38,7 +38,8 @@ pub struct Run {
     pub load_ended: OnceLock<()>,
     pub healed_at: OnceLock<Instant>,
     /// From then on no transaction is tried again.
-    pub gives_up_at: Option<Instant>,
+    gives_up_at: Option<Instant>,
+    cut_short_at: OnceLock<Instant>,
     /// The trace's faults, or `None` if the hosts are broken from outside.
     faults: Option<Vec<Fault>>,
     stopped: OnceLock<Mutex<Option<Error>>>,
@@ -46,8 +47,8 @@ pub struct Run {
 
 impl Run {
     pub fn new(clock: Clock, hosts: u16, faults: Option<Vec<Fault>>) -> Self {
-        let (load_ended, healed_at, stopped) = Default::default();
-        Self { clock, hosts, load_ended, healed_at, gives_up_at: None, faults, stopped }
+        let (load_ended, healed_at, gives_up_at, cut_short_at, stopped) = Default::default();
+        Self { clock, hosts, load_ended, healed_at, gives_up_at, cut_short_at, faults, stopped }
     }
 
     pub fn giving_up_at(self, seconds: Option<u32>) -> Self {
@@ -55,9 +56,19 @@ impl Run {
         Self { gives_up_at, ..self }
     }
 
+    /// Leaves out the rest of the trace, and gives up now. The run still ends as any other does.
+    pub fn cut_short(&self) {
+        let _ = self.cut_short_at.set(Instant::now());
+    }
+
+    /// Whether the trace's next transaction is to be begun.
+    pub fn goes_on(&self) -> bool {
+        !self.is_stopped() && self.cut_short_at.get().is_none()
+    }
+
     /// Whether a try that is aborted now is the last.
     pub fn has_given_up(&self) -> bool {
-        self.is_stopped() || self.gives_up_at.is_some_and(|at| at <= Instant::now())
+        !self.goes_on() || self.gives_up_at.is_some_and(|at| at <= Instant::now())
     }
 
     /// Whether a fault may have stopped this host's real owners too.
@@ -93,6 +104,7 @@ impl Run {
         self.is_stopped()
             || self.healed_at.get().is_some_and(is_long_ago)
             || self.gives_up_at.is_some_and(has_run_out)
+            || self.cut_short_at.get().copied().is_some_and(has_run_out)
     }
 
     /// False if the run was stopped first.
@@ -137,5 +149,14 @@ mod tests {
         assert!(run(Some(1)).has_given_up());
         assert!(!run(Some(1)).is_past_hope(Instant::now()));
         assert!(run(Some(1)).is_past_hope(zero));
+    }
+
+    #[test]
+    fn a_run_that_is_cut_short_begins_nothing_and_has_not_failed() {
+        let run = Run::new(Clock { zero: Instant::now() }, 1, None);
+        assert!(run.goes_on());
+        run.cut_short();
+        assert!(!run.goes_on() && run.has_given_up());
+        assert!(run.result().is_ok());
     }
 }

@@ -65,7 +65,7 @@ impl Feeder {
         mut transactions: impl Iterator<Item = Result<Transaction>>,
     ) -> Result<()> {
         let mut more = true;
-        while more && !run.is_stopped() {
+        while more && run.goes_on() {
             let mut batches = vec![Vec::new(); self.threads.len()];
             more = false;
             for transaction in transactions.by_ref().take(BATCH) {
@@ -123,7 +123,7 @@ impl Connected {
             let (running, all_ended) = mpsc::channel::<()>(1);
             let (mut alarm, mut deadline_us) = (Alarm::new()?, 0);
             while let Some(batch) = due.recv().await {
-                for transaction in batch.into_iter().take_while(|_| !worker.run.is_stopped()) {
+                for transaction in batch.into_iter().take_while(|_| worker.run.goes_on()) {
                     alarm.wait(worker.run.clock.instant(transaction.at_us)).await?;
                     let timeout_us = u64::from(transaction.timeout_ms) * 1000;
                     deadline_us = deadline_us.max(transaction.at_us.saturating_add(timeout_us));
