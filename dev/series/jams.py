@@ -15,7 +15,7 @@ WINDOW_S, STEP_S = 12, 2
 
 def wait_for_jam(run: Run, start: int, hosts: list[str], share: float) -> bool:
     """True once a sample of the hosts has committed less than this share of its load over the last
-    window, or false at the end of the load. The hosts are given by the addresses of their metrics."""
+    window, or false at the end of the load. The hosts are the addresses of their metrics."""
     # An odd step, since every fourth host is a busy one.
     sample = hosts[:: len(hosts) // SAMPLE | 1]
     commits = dict.fromkeys(sample, 0.0)
