@@ -1096,6 +1096,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort](task-writes-after-its-abort.md) | fixed |
 |  | [A large temporary file is refused as a streamed body](temporary-file-is-refused.md) | fixed |
 |  | [The test of putting kept files back failed now and then](test-left-new-segments.md) | fixed |
+|  | [A test of PostgreSQL sometimes failed with "the votes did not come in time"](test-stops-postgres-with-a-lock.md) | fixed |
 |  | [Tests went with their mechanisms, and nothing took their place](tests-without-successors.md) | fixed |
 |  | [A Python handler's thread overwrites a later commit after its own transaction has aborted](thread-writes-after-its-abort.md) | fixed |
 | G5 | [With an old disk and two empty ones, a group opened without a word and showed a mix](three-bad-disks.md) | fixed |

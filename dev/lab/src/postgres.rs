@@ -46,13 +46,21 @@ pub struct Setup {
     pub wal_segment_mib: u64,
     /// Where their data goes, if not in the system's temporary directory.
     pub parent: Option<PathBuf>,
+    /// Whether they wait for the disk.
+    pub syncs: bool,
 }
 
 impl Setup {
     /// As they are shipped, but able to prepare transactions.
     pub fn new(count: usize) -> Self {
         let settings = vec!["max_prepared_transactions=100".to_owned()];
-        Self { count, standbys: 0, settings, wal_segment_mib: 16, parent: None }
+        Self { count, standbys: 0, settings, wal_segment_mib: 16, parent: None, syncs: true }
+    }
+
+    /// For tests. These kill processes and not the kernel, so all that a server has written survives anyway.
+    /// Hundreds of servers that sync on one disk hold up each other's votes, and the daemons' logs.
+    pub fn unsynced(count: usize) -> Self {
+        Self { syncs: false, ..Self::new(count) }
     }
 }
 
@@ -76,7 +84,7 @@ impl Instances {
     /// Returns when all take connections.
     pub fn start(setup: Setup) -> Result<Self> {
         allow_all_files()?;
-        let (programs, reaper) = (Programs::find()?, Reaper::start()?);
+        let (programs, reaper) = (Programs::find(setup.syncs)?, Reaper::start()?);
         // A socket's path must be short, so the sockets do not live with the data.
         let sockets = programs.new_directory(&env::temp_dir())?;
         let data = programs.new_directory(&setup.parent.unwrap_or_else(env::temp_dir))?;
@@ -95,6 +103,7 @@ impl Instances {
             let home = home(index);
             command.arg("-D").arg(&home).arg("-k").arg(sockets.path());
             command.args(["-h", "", "-p", &(index + 1).to_string()]);
+            command.args((!setup.syncs).then_some("--fsync=off"));
             command.args(setup.settings.iter().flat_map(|setting| ["-c", setting]));
             reaper.adopt(command.stderr(File::create(home.with_extension("out"))?));
             Ok(Mutex::new(Server { command, home, postmaster: None }))
@@ -204,10 +213,11 @@ fn signal(pid: u32, signal: Signal) {
 struct Programs {
     directory: PathBuf,
     user: Option<User>,
+    syncs: bool,
 }
 
 impl Programs {
-    fn find() -> Result<Self> {
+    fn find(syncs: bool) -> Result<Self> {
         let mut debian: Vec<_> =
             fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten().collect();
         debian.sort_by_key(|version| std::cmp::Reverse(version.file_name()));
@@ -218,7 +228,8 @@ impl Programs {
             .find(|place| place.join("initdb").exists() && place.join("postgres").exists())
             .context("PostgreSQL is not installed; on Debian: apt-get install postgresql")?;
         let unprivileged = || User::from_name("nobody")?.context("there is no user 'nobody'");
-        Ok(Self { directory, user: Uid::effective().is_root().then(unprivileged).transpose()? })
+        let user = Uid::effective().is_root().then(unprivileged).transpose()?;
+        Ok(Self { directory, user, syncs })
     }
 
     fn command(&self, program: &str) -> Command {
@@ -251,7 +262,10 @@ impl Programs {
             chown(&signal, Some(user.uid), Some(user.gid))?;
         }
         // Otherwise the copy would be written out while a run is being timed.
-        Ok(syncfs(File::open(home)?)?)
+        if self.syncs {
+            syncfs(File::open(home)?)?;
+        }
+        Ok(())
     }
 
     /// Makes a server's data. Copies of one template have the same system identifier, and so pass for one
@@ -277,6 +291,7 @@ impl Programs {
     fn initdb(&self, home: &Path, wal_segment_mib: u64) -> Result<()> {
         let mut command = self.command("initdb");
         command.args(["--username=postgres", "--auth=trust", "--no-locale"]);
+        command.args((!self.syncs).then_some("--no-sync"));
         let output = command.arg(format!("--wal-segsize={wal_segment_mib}")).arg(home).output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())

@@ -289,7 +289,7 @@ async fn a_commit_survives_the_loss_of_all_that_postgres_has_not_forced() {
     let mut fleet = Fleet::start(2).await;
     fleet.alter("ALTER ROLE clerk SET synchronous_commit = off").await;
     for (commits, has_ended) in (1..).zip([false, true, false]) {
-        let writer = "SELECT pid::text FROM pg_stat_activity WHERE backend_type = 'walwriter' AND wait_event_type = 'Activity'";
+        let writer = "SELECT pid::text FROM pg_stat_activity WHERE backend_type = 'walwriter'";
         let admin = fleet.session(1, "postgres").await;
         let mut rows = Vec::new();
         eventually(async || {
@@ -297,7 +297,7 @@ async fn a_commit_survives_the_loss_of_all_that_postgres_has_not_forced() {
             !rows.is_empty()
         })
         .await;
-        crate::fleet::signal("-STOP", rows[0].get(0));
+        crate::fleet::stop_asleep(&admin, rows[0].get(0)).await;
         let txn = bump_both(&fleet).await;
         let end = fleet.wire(1).hold("End");
         txn.commit().await.unwrap();

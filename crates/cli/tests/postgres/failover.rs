@@ -16,7 +16,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     fleet::{
-        BANKS, Fleet, LIMIT, bump, connect, eventually, get, index, obey, signal, sql, tenure,
+        BANKS, Fleet, LIMIT, bump, connect, eventually, get, index, obey, signal, sql, stop_asleep,
+        tenure,
     },
     tripwire::Tripwire,
 };
@@ -24,7 +25,7 @@ use crate::{
 /// The standby is synchronous. It is cut off after PREPARE, and promoted when the primary dies.
 async fn fail_over(case: &str) -> Result<String> {
     let fleet = Fleet::with_settings(2, Default::default()).await;
-    let pair = Instances::start(Setup { standbys: 1, ..Setup::new(1) }).unwrap();
+    let pair = Instances::start(Setup { standbys: 1, ..Setup::unsynced(1) }).unwrap();
     let (primary, standby) = (connect(&pair.address(0)).await, connect(&pair.address(1)).await);
     for statement in [
         "ALTER SYSTEM SET synchronous_standby_names = standby0",
@@ -52,7 +53,7 @@ async fn fail_over(case: &str) -> Result<String> {
     let (late, commit) = (fleet.wire(2).hold("Ballot"), tokio::spawn(txn.commit()));
     let late = late.await;
     eventually(async || !fleet.hosts[3].status().await.unwrap().in_doubt.is_empty()).await;
-    signal("-STOP", &sender);
+    stop_asleep(&primary, &sender).await;
     late.deliver();
     commit.await.unwrap().unwrap();
     sleep(Duration::from_millis(300)).await;
@@ -79,7 +80,7 @@ async fn a_commit_survives_a_failover_to_a_synchronous_standby() {
 #[tokio::test]
 async fn a_former_primary_that_lives_on_gives_no_old_answer() {
     let fleet = Fleet::with_settings(2, Default::default()).await;
-    let pair = Instances::start(Setup { standbys: 1, ..Setup::new(1) }).unwrap();
+    let pair = Instances::start(Setup { standbys: 1, ..Setup::unsynced(1) }).unwrap();
     let (primary, standby) = (connect(&pair.address(0)).await, connect(&pair.address(1)).await);
     let sockets = pair.address(0).split('\'').nth(1).unwrap().to_owned();
     let database = Database::new(&format!("host='{sockets},{sockets}' port=1,2 user=postgres"));
@@ -111,7 +112,7 @@ pub async fn serve_a_pair(fleet: &Fleet) -> (Instances, [Client; 2], String) {
 }
 
 async fn serve_a_pair_by(fleet: &Fleet, daemon: PathBuf) -> (Instances, [Client; 2], String) {
-    let pair = Instances::start(Setup { standbys: 1, ..Setup::new(1) }).unwrap();
+    let pair = Instances::start(Setup { standbys: 1, ..Setup::unsynced(1) }).unwrap();
     let (primary, standby) = (connect(&pair.address(0)).await, connect(&pair.address(1)).await);
     let sockets = pair.address(0).split('\'').nth(1).unwrap().to_owned();
     let database = Database::new(&format!("host='{sockets},{sockets}' port=1,2 user=postgres"));
@@ -140,7 +141,7 @@ async fn nor_does_one_that_new_connections_reach_again() {
     let pid = sql(&straggler, 3, "SELECT pg_backend_pid()::text").await.unwrap();
     standby.batch_execute("SELECT pg_promote()").await.unwrap();
     std::fs::rename(&socket, format!("{socket}.away")).unwrap();
-    signal("-STOP", &pid);
+    stop_asleep(&primary, &pid).await;
     let write = |txn| async move { sql(&txn, 3, &bump(0)).await };
     fleet.hosts[0].transact(write).await.unwrap();
 
@@ -200,7 +201,7 @@ async fn a_commit_that_is_finished_at_a_former_primary_is_not_missed() {
     eventually(async || standby.batch_execute("TABLE later").await.is_ok()).await;
     standby.batch_execute("SELECT pg_promote()").await.unwrap();
     std::fs::remove_file(socket).unwrap();
-    signal("-STOP", &pid);
+    stop_asleep(&primary, &pid).await;
     end.deliver();
     let reader = fleet.begin().await;
     _ = sql(&reader, 3, "SELECT 1").await;

@@ -78,7 +78,8 @@ impl Fleet {
         let spec = Spec::new(BINARY, directory.path().join("cluster"), hosts);
         let spec = Spec { settings, hosts: size::hosts(hosts), ..spec };
         let cluster = LocalCluster::start(spec.service("inventory", ["freight", "inventory"]));
-        let (cluster, databases) = (cluster.unwrap(), Instances::start(Setup::new(2)).unwrap());
+        let (cluster, databases) =
+            (cluster.unwrap(), Instances::start(Setup::unsynced(2)).unwrap());
         let mut hosts = Vec::new();
         for host in cluster.hosts() {
             let host = Host::connect(cluster.socket(host)).await.unwrap();
@@ -324,6 +325,27 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
 
 pub fn signal(name: &str, pid: &str) {
     assert!(Command::new("kill").args([name, pid]).status().unwrap().success());
+}
+
+/// Stops a process of PostgreSQL while it sleeps. Awake, it may hold an inner lock, and all others would stop with it.
+/// It can wake before the signal arrives, so only a look afterwards tells. The session must be a superuser's.
+pub async fn stop_asleep(session: &Client, pid: &str) {
+    let asleep = format!(
+        "SELECT FROM pg_stat_activity WHERE pid = {pid} AND wait_event_type IN ('Activity', 'Client', 'Lock')"
+    );
+    let is_asleep = async || !session.query(&asleep, &[]).await.unwrap().is_empty();
+    let stat = format!("/proc/{pid}/stat");
+    eventually(async || {
+        eventually(&is_asleep).await;
+        signal("-STOP", pid);
+        eventually(async || std::fs::read_to_string(&stat).unwrap().contains(") T ")).await;
+        let has_slept_on = timeout(Duration::from_secs(1), is_asleep()).await == Ok(true);
+        if !has_slept_on {
+            signal("-CONT", pid);
+        }
+        has_slept_on
+    })
+    .await;
 }
 
 pub async fn tea(txn: &Caller) -> Result<()> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use amalgam::{Error, Reason};
 use tokio::time::{sleep, timeout};
 
-use crate::fleet::{BANKS, Fleet, bump, eventually, get, signal, sql};
+use crate::fleet::{BANKS, Fleet, bump, get, signal, sql, stop_asleep};
 
 const HIDDEN: &str = "
     CREATE VIEW seen AS SELECT * FROM cells;
@@ -383,7 +383,7 @@ async fn a_deferred_constraint_sees_an_acknowledged_commit() {
     let pid = sql(&parent, 1, "SELECT pg_backend_pid()::text").await.unwrap();
     let (ballot, commit) = (fleet.wire(1).hold("Ballot"), tokio::spawn(parent.commit()));
     let ballot = ballot.await;
-    signal("-STOP", &pid);
+    stop_asleep(&fleet.session(1, "postgres").await, &pid).await;
     ballot.deliver();
     commit.await.unwrap().unwrap();
 
@@ -401,12 +401,7 @@ pub async fn just_after<T>(fleet: &Fleet, lines: &str, next: impl Future<Output 
     let pid = sql(&txn, 1, &format!("{lines}\nSELECT pg_backend_pid()::text")).await.unwrap();
     let (ballot, commit) = (fleet.wire(1).hold("Ballot"), tokio::spawn(txn.commit()));
     let ballot = ballot.await;
-    // It must be asleep, or it may be stopped with one of PostgreSQL's inner locks in its hands.
-    let asleep = format!(
-        "SELECT state FROM pg_stat_activity WHERE pid = {pid} AND wait_event = 'ClientRead'"
-    );
-    eventually(async || !fleet.peek(1, &asleep).await.is_empty()).await;
-    signal("-STOP", &pid);
+    stop_asleep(&fleet.session(1, "postgres").await, &pid).await;
     ballot.deliver();
     commit.await.unwrap().unwrap();
     let resume = async {

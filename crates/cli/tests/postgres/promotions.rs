@@ -5,7 +5,7 @@ use amalgam_postgres::tokio_postgres::Client;
 
 use crate::{
     failover::serve_a_pair,
-    fleet::{Fleet, bump, eventually, get, signal, sql},
+    fleet::{Fleet, bump, eventually, get, sql, stop_asleep},
 };
 
 async fn transact(fleet: &Fleet, lines: &str) -> String {
@@ -61,7 +61,8 @@ async fn a_standby_that_has_only_prepared_the_last_commit_is_not_taken_to_be_ahe
     let end = texts(&primary, "SELECT pg_current_wal_flush_lsn()::text").await.remove(0);
     let has_it = format!("SELECT (pg_last_wal_receive_lsn() >= '{end}')::text");
     eventually(async || texts(&standby, &has_it).await == ["true"]).await;
-    signal("-STOP", &texts(&primary, "SELECT pid::text FROM pg_stat_replication").await[0]);
+    stop_asleep(&primary, &texts(&primary, "SELECT pid::text FROM pg_stat_replication").await[0])
+        .await;
     late.deliver();
     commit.await.unwrap().unwrap();
     eventually(async || {

@@ -9,7 +9,7 @@ use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
     failover::{COPY, SWAP, tamper},
-    fleet::{BINARY, Fleet, LIMIT, bump, eventually, get, obey, signal, sql, tea},
+    fleet::{BINARY, Fleet, LIMIT, bump, eventually, get, obey, signal, sql, stop_asleep, tea},
 };
 
 const GRANT: &str = "GRANT EXECUTE ON FUNCTION pg_create_restore_point TO clerk";
@@ -49,7 +49,7 @@ async fn a_database_that_is_recovered_to_its_restore_point_agrees_with_the_resto
     order(&fleet.hosts[0]).await;
     let later = fleet.begin().await;
     sql(&later, 1, &bump(0)).await.and(tea(&later).await).unwrap();
-    signal("-STOP", &maker);
+    stop_asleep(&fleet.session(1, "postgres").await, &maker).await;
     let backup = amalgam(&fleet, "backup --dir . --to vault");
     eventually(async || fleet.cluster.status(1).unwrap().counters["cuts"] > 1).await;
     later.commit().await.unwrap();

@@ -129,7 +129,7 @@ async fn a_serialization_failure_is_a_conflict_also_at_the_vote() {
 async fn an_unfit_or_strange_database_is_refused_with_advice() {
     let mut fleet = Fleet::start(2).await;
     fleet.stop_service(1).await;
-    let shipped = Instances::start(Setup { settings: Vec::new(), ..Setup::new(1) }).unwrap();
+    let shipped = Instances::start(Setup { settings: Vec::new(), ..Setup::unsynced(1) }).unwrap();
     let error = fleet.serve(1, Database::new(&shipped.address(0)).unwrap()).await.unwrap();
     assert!(error.to_string().contains("SET max_prepared_transactions = 100"), "{error}");
 

@@ -11,7 +11,7 @@ use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::time::{sleep, timeout};
 
 use crate::fleet::{
-    BANKS, Fleet, assert_broken, bump, eventually, first_abort, get, signal, sql, tea,
+    BANKS, Fleet, assert_broken, bump, eventually, first_abort, get, signal, sql, stop_asleep, tea,
 };
 
 /// A host and a request. Host 3 is the inventory.
@@ -661,12 +661,7 @@ async fn a_cycle_through_the_backend_of_an_aborted_transaction_is_no_deadlock() 
         ended = wait => panic!("{ended:?}"),
         () = fleet.wait_until_blocked(1, 1) => {}
     }
-    // It must be asleep, or it may be stopped with a part of the lock table in its hands.
-    let asleep = format!(
-        "SELECT state FROM pg_stat_activity WHERE pid = {pid} AND wait_event_type = 'Lock'"
-    );
-    eventually(async || !fleet.peek(1, &asleep).await.is_empty()).await;
-    signal("-STOP", &pid);
+    stop_asleep(&fleet.session(1, "postgres").await, &pid).await;
     gone.abort();
     eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 1).await;
     let ended = sql(&last, 1, &bump(0)).await;

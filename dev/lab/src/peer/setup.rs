@@ -53,6 +53,7 @@ pub fn setup(
     ];
     let settings = SETTINGS.iter().chain(copies).map(|&it| it.to_owned());
     Setup {
+        syncs: true,
         count: workload.hosts.into(),
         standbys: tuning.standbys(),
         settings: settings.chain(sized).chain(tuning.settings.clone()).collect(),

@@ -37,7 +37,7 @@ async fn the_link_to_the_database_is_as_secure_as_its_sslmode_asks_or_is_not_mad
     let (fleet, folder) = (Fleet::start(2).await, tempfile::tempdir().unwrap());
     make_certificates(folder.path());
     let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-    let mut setup = Setup::new(1);
+    let mut setup = Setup::unsynced(1);
     setup.settings.extend(["listen_addresses=127.0.0.1".into(), format!("port={port}")]);
     let _server = Instances::start(setup).unwrap();
     let address = format!("hostaddr=127.0.0.1 port={port} user=postgres");
