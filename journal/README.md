@@ -151,6 +151,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Links](links.md) | What about dials that cross, cuts, and the cost of TLS? | The lower host chooses, a stuck link gets a second dial, and the curves matter |
 | [Packets](packets.md) | What does a packet cost between machines? | Enough to set the limit. Links are made ahead, and acknowledgements wait for a ride |
 | [Fewer segments](fewer-segments.md) | Which packets buy nothing? | Half of the bare acknowledgements, and most entries for a root's own records |
+| [Links that are always paced](always-paced.md) | Can the default commit do with half of its packets? | Yes, for 6 ms. That pays beside slow machines, so it is a setting |
 | [What grows with the fleet](growth.md) | Does a host do more at 400 hosts than at 40? | A sixth more segments, without faults. The count missed the news after one |
 | [Wake-ups](wake-ups.md) | Where does a daemon's CPU go? | Three quarters to the kernel, above all for waking others |
 | [A transaction's CPU](cpu.md) | What shortens a turn? | The allocator and the build, a little. A second thread lost |

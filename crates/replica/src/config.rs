@@ -314,6 +314,10 @@ pub struct Config {
     /// The least time from the start of one fsync to the start of the next, since each costs as
     /// much CPU as a packet. While fsyncs meet a queue, the log waits up to nine times as long.
     pub force_pace: Duration,
+    /// The links of a copyset are paced at least this much, even while no packets queue. 2 ms halve a busy fleet's
+    /// packets, so that a slow machine keeps up. It is off because a calm transaction then takes 6 ms longer, with its
+    /// locks held. Turn it on where packets take much of the CPU, and no key is hot. See `journal/always-paced.md`.
+    pub packet_interval: Duration,
     /// A turn passes over the parts that say that they are idle. Only the simulator turns this off, to show that those
     /// would have done nothing. See `journal/cheaper-turns.md`.
     pub skips_idle_parts: bool,
@@ -368,6 +372,7 @@ impl Config {
             restart_segments: 8,
             scrub_interval: Duration::from_secs(6 * 3600),
             force_pace: Duration::from_micros(250),
+            packet_interval: Duration::ZERO,
             skips_idle_parts: true,
             stores_are_always_hot: false,
             checkpoint_bytes: 256 << 10,

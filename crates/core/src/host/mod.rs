@@ -100,6 +100,8 @@ impl Host {
         if config.placement.state(config.host) == Some(State::Removed) {
             return Err(Fatal::Removed);
         }
+        let mut peers = Peers::new(&config);
+        peers.pacing.interval_min = config.packet_interval;
         Ok(Self {
             gossip: Gossip::new(now, seed),
             txns: Manager::default(),
@@ -130,7 +132,7 @@ impl Host {
                 out: Outbox::default(),
                 replicas: Replicas::recover(&config, storage, now, seed)?,
                 servers: Servers::default(),
-                peers: Peers::new(&config),
+                peers,
                 comparison: Comparison::new(config.host, now),
                 news: Newsfeed::new(&config),
                 strain: Default::default(),

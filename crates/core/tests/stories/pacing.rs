@@ -98,6 +98,32 @@ fn the_pacing_ends_by_itself() {
 }
 
 #[test]
+fn a_least_interval_paces_links_on_which_nothing_has_ever_queued() {
+    let interval = Duration::from_millis(3);
+    let mut stage = Stage::with(16, |config| config.packet_interval = interval);
+    let (owner, store) = (stage.owner(0), stage.server(8, "store"));
+    // Even a first transaction needs time to pass.
+    let first = stage.write_once(owner, store);
+    stage.pass_ms(100);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, first);
+    stage.pass_ms(5000);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert!(stage.ended(store));
+    stage.lose(|from, to, it| from > 8 && to == 0 && matches!(it, Message::Witnessed(_)));
+    use_links(&mut stage, store);
+    let txn = stage.write_once(owner, store);
+    stage.pass_ms(2);
+    assert_eq!(stage.next(owner), None, "its entry waits for the end of the interval");
+    stage.pass_ms(1);
+    assert_eq!(stage.returned(owner), Ok(()));
+    assert!(stage.lost.is_empty(), "no guardian has sent the caller a word");
+    stage.commit(owner, txn);
+    stage.pass_ms(6);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+}
+
+#[test]
 fn the_guardians_that_rest_also_get_the_entry_of_a_contended_transaction() {
     for is_contended in [false, true] {
         let (mut stage, owner, store) = warm();

@@ -16,6 +16,9 @@ pub struct Settings {
     /// See [`Config::force_pace`].
     #[serde(deserialize_with = "within::<_, _, 0, 100_000>")]
     pub force_pace_us: Option<u64>,
+    /// See [`Config::packet_interval`]. A longer one would take hot keys past their limit.
+    #[serde(deserialize_with = "within::<_, _, 0, 4000>")]
+    pub packet_interval_us: Option<u64>,
     /// See [`Config::checkpoint_bytes`].
     #[serde(deserialize_with = "within::<_, _, 1, { 1 << 40 }>")]
     pub checkpoint_bytes: Option<u64>,
@@ -51,6 +54,9 @@ impl Settings {
             salt: crate::clock::unique_seed(),
             segment_bytes: self.segment_bytes.unwrap_or(default.segment_bytes),
             force_pace: self.force_pace_us.map_or(default.force_pace, Duration::from_micros),
+            packet_interval: self
+                .packet_interval_us
+                .map_or(default.packet_interval, Duration::from_micros),
             checkpoint_bytes: self.checkpoint_bytes.unwrap_or(default.checkpoint_bytes),
             patience: self.patience_ms.map_or(default.patience, Duration::from_millis),
             transactions_max: self.transactions_max.unwrap_or(default.transactions_max),
@@ -75,6 +81,7 @@ impl Settings {
         Self {
             segment_bytes: Some(core.segment_bytes),
             force_pace_us: Some(core.force_pace.as_micros() as u64),
+            packet_interval_us: Some(core.packet_interval.as_micros() as u64),
             checkpoint_bytes: Some(core.checkpoint_bytes),
             patience_ms: Some(core.patience.as_millis() as u64),
             transactions_max: Some(core.transactions_max),

@@ -2,6 +2,7 @@
 //!
 //! The members of a copyset guard each other, so one link carries the appends of one group and the answers of
 //! another. A paced link sends at most one packet of those in each *interval*, which its [`gauge`] sets.
+//! An operator may set a least interval, and all those links are then always paced.
 //!
 //! Any other message leaves at once, and takes the waiting ones along. So does whatever a contended transaction
 //! waits for, unless the link is still *full*: a jam makes most work contended, which must not keep the jam up.
@@ -32,6 +33,8 @@ const UNEVEN_ROUND_TRIP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Pacing {
+    /// See [`crate::Config::packet_interval`].
+    pub interval_min: Duration,
     links: FxHashMap<HostId, Link>,
     /// The peers whose links have an interval.
     paced: Vec<HostId>,
@@ -47,14 +50,20 @@ struct Link {
     is_closed: bool,
 }
 
+impl Link {
+    fn interval(&self, least: Duration) -> Duration {
+        self.gauge.interval().max(least)
+    }
+}
+
 impl Pacing {
     /// Reads the times that a peer's message carries.
     pub fn note_message(&mut self, now: Time, from: HostId, message: &Message) {
         let Message::Replica(message) = message else { return };
         if is_direct(message) && message.sent_us.or(message.echo_us).is_some() {
-            let gauge = &mut self.links.entry(from).or_default().gauge;
-            gauge.read(now, message);
-            if !gauge.interval().is_zero() && !self.paced.contains(&from) {
+            let link = self.links.entry(from).or_default();
+            link.gauge.read(now, message);
+            if !link.interval(self.interval_min).is_zero() && !self.paced.contains(&from) {
                 self.paced.push(from);
             }
         }
@@ -89,7 +98,7 @@ impl Pacing {
 
     pub fn wake_at(&self) -> Option<Time> {
         let waiting = self.paced_links().filter(|link| !link.held.is_empty());
-        waiting.map(|link| link.sent_at + link.gauge.interval()).min()
+        waiting.map(|link| link.sent_at + link.interval(self.interval_min)).min()
     }
 
     /// Whether packets are the limit on more than one link, and so not just at one busy peer.
@@ -115,7 +124,7 @@ impl Pacing {
 
     /// The longest that a message now waits on any link. A round trip can take up to twice this longer.
     pub fn interval(&self) -> Duration {
-        self.paced_links().map(|link| link.gauge.interval()).max().unwrap_or_default()
+        self.paced_links().map(|link| link.interval(self.interval_min)).max().unwrap_or_default()
     }
 
     fn paced_links(&self) -> impl Iterator<Item = &Link> {
@@ -126,7 +135,7 @@ impl Pacing {
         for peer in &self.paced {
             let link = self.links.entry(*peer).or_default();
             link.gauge.relax(now);
-            link.is_closed = now < link.sent_at + link.gauge.interval()
+            link.is_closed = now < link.sent_at + link.interval(self.interval_min)
                 && link.held.len() < HELD_MAX
                 && (link.gauge.is_full() || !out.hurried.contains(peer));
         }
@@ -162,7 +171,7 @@ impl Pacing {
                     .rev()
                     .for_each(|it| outputs.push_front(Output::Message(peer, it)));
             }
-            !link.gauge.interval().is_zero() || !link.held.is_empty()
+            !link.interval(self.interval_min).is_zero() || !link.held.is_empty()
         });
         if held > 0 {
             out.add("messages_paced", held);
