@@ -20,3 +20,6 @@ Our first guess was the race alone. With only that mended, the failure came agai
 
 The tests' servers run with `fsync = off`. They are only ever killed, so what they have written survives in the kernel either way, and what they hold in memory is lost either way. The daemons still sync, and so do the benchmarks' servers.
 No limit, seed or assertion changed.
+
+An independent check found each test as strict as before. On plain PostgreSQL 15 with `fsync = off` and a stopped log writer, SIGKILL lost five of five unforced commits, and none of five forced ones.
+By reading: `stop_asleep` wakes a process that holds up its look, so it cannot hang, and a held message or a lock still pins each process to its step. A second try can cost 1 s of a held vote's 3 s, which could fail a test but never pass one.
