@@ -1011,6 +1011,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [systemd left a daemon down that SIGHUP had killed](sighup-keeps-the-daemon-down.md) | fixed |
 |  | [A host without guardians took a far peer for a full network once its near peer missed a ping](silent-near-peer-passed-for-a-queue.md) | fixed |
 |  | [If the first server of a connection string goes silent, the PostgreSQL adapter never reaches the promoted second one.](silent-primary-hides-its-successor.md) | fixed |
+|  | [The simulator reported an id as issued twice when a plan moved to a machine that had just been set back](sim-begins-on-a-set-back-machine.md) | fixed |
 |  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](simulated-work-was-free.md) | fixed |
 |  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | fixed |
 |  | [Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | fixed |

@@ -34,3 +34,11 @@ fn early_locks_break_no_promise_when_a_machine_is_reverted() {
 fn early_locks_break_no_promise_when_their_store_fails_over() {
     run(DEFAULTS | FAILOVER, 60);
 }
+
+/// The judges of that fault know a transaction by its id, which such a machine would issue again.
+#[test]
+fn no_plan_moves_to_a_machine_that_has_just_been_set_back() {
+    let seed = EARLY_LOCKS | amalgam_sim::PLANS | 146;
+    assert!(amalgam_sim::is_set_back(seed));
+    assert_eq!(amalgam_sim::run(seed, None, None).violation, None);
+}

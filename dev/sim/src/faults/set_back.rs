@@ -57,7 +57,10 @@ impl World {
             }
         }
         self.run_until(Time(back_at.0 - 1));
-        let is_killed = self.dice.chance(500) || !owners.is_empty();
+        // The same goes for the owners of other hosts. The reverts have those that begin there.
+        self.machines[id].bears_nothing_until = stopped_at;
+        let has_borne = self.truth.begun().iter().any(|txn| txn.birth == host);
+        let is_killed = self.dice.chance(500) || !owners.is_empty() || has_borne;
         for guardian in guardians {
             if self.dice.chance(if guardian == laggard { 300 } else { 600 }) {
                 self.cut_between(host, guardian, stopped_at);

@@ -381,6 +381,10 @@ impl World {
             };
         };
         let run = daemon.run;
+        if now <= machine.bears_nothing_until && plans::remote_begin(&message).is_some() {
+            let host = machine.host;
+            return self.lose_link(from, host);
+        }
         daemon.peers.insert(sender, from);
         if twice {
             let again = Event::Input(to, run, Input::Message(sender, message.clone()));

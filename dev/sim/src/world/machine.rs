@@ -41,6 +41,8 @@ pub struct Machine {
     pub was_wiped: bool,
     /// It has been set back to a snapshot with its memory.
     pub was_set_back: bool,
+    /// Until then, the owners of other hosts lose their link to it if they ask to begin.
+    pub bears_nothing_until: Time,
     /// The run of its daemon that has been reverted together with its processes.
     pub(super) reverted_run: Option<RunId>,
     /// It has started from a spoilt disk, and so may not know all of its host's incarnations.
@@ -114,6 +116,7 @@ impl World {
             soundness: Soundness::Sound,
             was_wiped: false,
             was_set_back: false,
+            bears_nothing_until: Time(0),
             reverted_run: None,
             has_forgotten: false,
             disk_harmed: false,

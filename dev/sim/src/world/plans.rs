@@ -36,10 +36,8 @@ impl SentPlans {
             Input::Request(session, Request::Begin(begin)) if begin.plan.is_some() => {
                 self.note_sent(*session, begin, truth.now);
             }
-            Input::Message(from, Message::Forwarded(it)) if it.is_for_root => {
-                let OwnerRequest { connection, request, .. } =
-                    OwnerRequest::decode(&*it.content).expect("a daemon has made it");
-                if let Some(Request::Begin(begin)) = request.and_then(|it| it.request) {
+            Input::Message(from, message) => {
+                if let Some((connection, begin)) = remote_begin(message) {
                     self.note_sent(SessionId::remote(*from, connection), &begin, truth.now);
                 }
             }
@@ -125,6 +123,17 @@ impl SentPlans {
             truth.begin_remotely(txn, (host, tag), sent.jobs.is_some());
         }
         Some(sent)
+    }
+}
+
+/// The connection and the request of another host's owner that asks to begin.
+pub fn remote_begin(message: &Message) -> Option<(u64, Begin)> {
+    let Message::Forwarded(it @ Forwarded { is_for_root: true, .. }) = message else { return None };
+    let OwnerRequest { connection, request, .. } =
+        OwnerRequest::decode(&*it.content).expect("a daemon has made it");
+    match request?.request? {
+        Request::Begin(begin) => Some((connection, begin)),
+        _ => None,
     }
 }
 
