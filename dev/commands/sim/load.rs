@@ -63,9 +63,12 @@ pub struct Args {
     /// All hosts share so many cores [default: each has its own]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     cores: Option<u32>,
-    /// Charge nothing for wake-ups, acknowledgements and handshakes
+    /// Charge nothing for wake-ups, acknowledgements, handshakes and news
     #[arg(long, conflicts_with = "cores")]
     no_overheads: bool,
+    /// Begin with links between all hosts, as daemons make them ahead
+    #[arg(long, conflicts_with = "no_overheads")]
+    linked: bool,
     /// How many seconds to go on at most, after the last transaction was due
     #[arg(long, default_value_t = 10)]
     drain: u64,
@@ -98,6 +101,8 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         trace.faults.extend(slices.pauses(seconds).map(Into::into));
     }
     let ms = |ms: f64| Duration::try_from_secs_f64(ms / 1000.0);
+    let overheads = Overheads::measured(args.cores).with_news();
+    let overheads = if args.linked { overheads.linked() } else { overheads };
     let conditions = Conditions {
         replicas: args.replicas.unwrap_or(replicas_default(trace.header.hosts.into())),
         never_rolled_back: args.never_rolled_back,
@@ -107,7 +112,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         fsync: ms(args.fsync_ms)?,
         cpu: ms(args.cpu_us / 1000.0)?,
         slow_cpu: ms(args.slow_cpu_us / 1000.0)?,
-        overheads: (!args.no_overheads).then(|| Overheads::measured(args.cores)),
+        overheads: (!args.no_overheads).then_some(overheads),
         drain: Duration::from_secs(args.drain),
     };
     let (stories, counters) = play(&trace, conditions, args.workload.seed);

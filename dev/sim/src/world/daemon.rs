@@ -323,12 +323,13 @@ impl World {
         }
     }
 
-    fn send(&mut self, id: MachineId, to: HostId, message: Message) {
+    fn send(&mut self, id: MachineId, to: HostId, mut message: Message) {
         let (now, from) = (self.now(), self.machines[id].host);
         let machine = self.route(id, to);
         self.replay_answer_to_fence(id, to, &message);
         if !self.is_judged {
             self.count_by_kind(&message);
+            self.charge_news(id, machine, &mut message);
         }
         let ready_at = self.link_ready_at(id, machine);
         match self.network.carry(now, ready_at, from, to, &message, &mut self.dice) {

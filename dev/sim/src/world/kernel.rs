@@ -6,6 +6,8 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use amalgam_core::Time;
+use amalgam_wire::peer::Message;
+use prost::Message as _;
 use rustc_hash::FxHashMap;
 
 use super::{Event, MachineId, World};
@@ -28,6 +30,10 @@ pub struct Overheads {
     pub handshake: Duration,
     /// For each request to the disk.
     pub disk: Duration,
+    /// At each end, for each row of news in a message.
+    pub news_row: Duration,
+    /// At each end, for each thousand bytes of news.
+    pub news_kb: Duration,
     /// How many cores all hosts share. If none is given, each host has one of its own.
     pub cores: Option<u32>,
 }
@@ -35,7 +41,19 @@ pub struct Overheads {
 impl Overheads {
     /// About those of a virtual machine: see `journal/follow-up.md`.
     pub fn measured(cores: Option<u32>) -> Self {
-        Self { wake_up: us(30), segment: us(15), handshake: us(500), disk: us(45), cores }
+        let (news_row, news_kb) = Default::default();
+        let (wake_up, segment, handshake, disk) = (us(30), us(15), us(500), us(45));
+        Self { wake_up, segment, handshake, disk, news_row, news_kb, cores }
+    }
+
+    /// With what news cost on 400 virtual machines: see `journal/news-storms.md`.
+    pub fn with_news(self) -> Self {
+        Self { news_row: Duration::from_nanos(300), news_kb: us(8), ..self }
+    }
+
+    /// As if all links had been made ahead, which daemons do.
+    pub fn linked(self) -> Self {
+        Self { handshake: Duration::ZERO, ..self }
     }
 }
 
@@ -103,7 +121,7 @@ impl World {
             return at.max(now);
         }
         let mut at = now;
-        if self.kernel.overheads.is_some() {
+        if self.kernel.overheads.is_some_and(|it| !it.handshake.is_zero()) {
             [from, to].into_iter().for_each(|id| self.kernel.charge(id, |it| it.handshake));
             self.count("sim_handshakes", 1);
             self.count("sim_segments", HANDSHAKE_SEGMENTS.into());
@@ -112,6 +130,20 @@ impl World {
         }
         self.kernel.ready_at.insert(pair, at);
         at
+    }
+
+    pub(super) fn charge_news(&mut self, from: MachineId, to: MachineId, message: &mut Message) {
+        let update = match message {
+            Message::News(all) => Some(&*all),
+            other => other.news_mut().and_then(|it| it.as_ref()),
+        };
+        let Some(update) = update.filter(|it| it.since.is_some()) else { return };
+        let (rows, bytes) = (update.rows.len() as u32, update.encoded_len() as u32);
+        self.count("sim_news_rows", rows.into());
+        self.count("sim_news_bytes", bytes.into());
+        for id in [from, to] {
+            self.kernel.charge(id, |it| it.news_row * rows + it.news_kb * bytes / 1000);
+        }
     }
 
     /// All that one turn sends to one machine. It acknowledges what has come from there.
