@@ -15,12 +15,14 @@
 //! those the receiver sees that it has missed an update. It then holds that sender's messages, and asks for all.
 //!
 //! A first message would carry a row for every host. In a wide fleet it carries none once the news has spread, since the
-//! receiver most likely has the same table.
+//! receiver most likely has the same table. There the changes also go [packed](tape), since each crosses every link.
 
 mod changes;
+mod tape;
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -32,7 +34,10 @@ use amalgam_wire::{
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
-use self::changes::Changes;
+use self::{
+    changes::Changes,
+    tape::{Seen, Tape},
+};
 use crate::{Config, Outbox, Time, ledger::News, relays, replica::Replicas};
 
 /// The question for all the news is repeated this often, as long as messages keep coming.
@@ -42,12 +47,16 @@ const HOLDING_TIME_MAX: Duration = Duration::from_secs(1);
 const HELD_MAX: usize = 4096;
 /// News has spread once so many peers have shown that their tables equal this host's.
 const PEERS_TO_AGREE: u32 = 8;
+/// The version of the protocol that has packed changes.
+const PACKED_SINCE: u32 = 12;
 
 /// This host's news, and what its peers have of it.
 #[derive(Default)]
 pub(crate) struct Newsfeed {
     news: News,
     changes: Changes,
+    tape: Tape,
+    seen: Seen,
     /// How many peers have shown the same table since it last changed.
     agreeing: u32,
     is_logging: bool,
@@ -59,6 +68,8 @@ pub(crate) struct Newsfeed {
     told: FxHashMap<HostId, (u64, u64)>,
     /// The latest digest of each peer's news of which this host has all.
     heard: FxHashMap<HostId, u64>,
+    /// The digest of the last ledger's news that it has taken.
+    last_ledger: u64,
     held: BTreeMap<HostId, Held>,
     released: VecDeque<(HostId, Message)>,
 }
@@ -110,6 +121,7 @@ impl Newsfeed {
         }
         if self.news.merge(&row) {
             self.changes.note(&row);
+            self.tape.note(&row);
             self.agreeing = 0;
             if self.is_logging && !planted!("news-unlogged") {
                 self.log(row, replicas);
@@ -143,29 +155,36 @@ impl Newsfeed {
             return;
         };
         let term = NewsRow { host: group, term: ledger.term(), dead: Vec::new() };
-        let has_other = ledger.news().digest() != self.news.digest();
+        // A burst of verdicts must not copy the whole table for each.
+        let digest = ledger.news().digest();
+        let has_other =
+            mem::replace(&mut self.last_ledger, digest) != digest && digest != self.news.digest();
         let rows = Vec::from_iter(has_other.then(|| ledger.news().rows()).into_iter().flatten());
         rows.iter().chain([&term]).for_each(|row| self.learn(row, replicas));
     }
 
     /// What the next message to this peer must carry.
-    pub fn update_for(&mut self, to: HostId) -> NewsUpdate {
+    pub fn update_for(&mut self, to: HostId, config: &Config) -> NewsUpdate {
         let digest = self.news.digest();
         let (version, since) = self.told.insert(to, (self.version(), digest)).unwrap_or_default();
         let may_have_all = self.heard.get(&to) == Some(&digest) || self.agreeing >= PEERS_TO_AGREE;
         if version == self.version()
             || version == 0 && may_have_all && relays::is_wide(self.changes.hosts())
         {
-            return NewsUpdate { digest, since: None, rows: Vec::new() };
+            return NewsUpdate { digest, ..NewsUpdate::default() };
         }
-        NewsUpdate { digest, since: Some(since), rows: self.changes.since(version, &self.news) }
+        let map = &config.placement;
+        let may_pack = relays::is_wide(map.hosts()) && map.protocol() >= PACKED_SINCE;
+        let packed = may_pack.then(|| self.tape.since(version)).flatten();
+        let rows = packed.is_none().then(|| self.changes.since(version, &self.news));
+        NewsUpdate { digest, since: Some(since), rows: rows.unwrap_or_default(), packed }
     }
 
     /// The answer to a peer that has missed an update.
     pub fn all_for(&mut self, to: HostId) -> NewsUpdate {
         let digest = self.news.digest();
         self.told.insert(to, (self.version(), digest));
-        NewsUpdate { digest, since: Some(0), rows: self.news.rows().collect() }
+        NewsUpdate { digest, since: Some(0), rows: self.news.rows().collect(), packed: None }
     }
 
     /// Takes the news out of a message. Gives the message back unless it must wait for earlier news.
@@ -231,10 +250,13 @@ impl Newsfeed {
     /// True if this host now has all the news that the sender had.
     fn take(&mut self, from: HostId, update: NewsUpdate, replicas: &mut Replicas) -> bool {
         let since = update.since.unwrap_or(update.digest);
-        let has_base =
+        let mut has_base =
             since == 0 || since == self.news.digest() || self.heard.get(&from) == Some(&since);
         if update.digest != self.news.digest() {
-            update.rows.iter().for_each(|row| self.learn(row, replicas));
+            let unseen = self.seen.sift(update.packed.as_deref().unwrap_or_default());
+            has_base &= unseen.is_some();
+            let rows = update.rows.iter().chain(unseen.iter().flatten());
+            rows.for_each(|row| self.learn(row, replicas));
         }
         self.deposed.retain(|&host| host != from);
         let has_all = has_base || update.digest == self.news.digest();

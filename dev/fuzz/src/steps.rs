@@ -157,6 +157,7 @@ impl Heckler {
                     digest: 0,
                     since: Some(0),
                     rows: vec![NewsRow { host, term, dead }],
+                    packed: None,
                 }
                 .into()
             }

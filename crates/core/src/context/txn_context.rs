@@ -70,7 +70,10 @@ impl TxnContext<'_> {
         if to == self.config.host {
             self.loopback.push_back(message);
         } else {
-            message.news_mut().into_iter().for_each(|it| *it = Some(self.news.update_for(to)));
+            message
+                .news_mut()
+                .into_iter()
+                .for_each(|it| *it = Some(self.news.update_for(to, self.config)));
             self.comparison.introduce(to, &message, self.log.replicas, self.out);
             self.out.send(to, message);
         }

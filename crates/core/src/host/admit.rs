@@ -7,6 +7,7 @@ use crate::{
     Recipient,
     context::Context,
     overload::{Admission, Signals},
+    relays,
     replica::Standing,
 };
 
@@ -33,7 +34,7 @@ impl Host {
                 host < cx.config.placement.hosts()
                     && (cx.peers.is_down(cx.now, host)
                         || cx.peers.is_closed(cx.now, host)
-                        || cx.peers.is_shunned(host))
+                        || cx.peers.is_shunned(cx.now, host))
             }
         };
         let Some(admitted) = admission.poll(cx.now, is_away) else { return false };
@@ -71,6 +72,13 @@ impl Host {
         cx.strain.is_backlog_limited = admission.is_backlog_limited();
         cx.strain.round_trip = admission.round_trip();
     }
+}
+
+/// What a pong says of this host, so that a wide fleet need not call it to find out whether it is open.
+pub(super) fn open_term(cx: &Context) -> Option<u64> {
+    let is_open = cx.replicas.standing() == Standing::Open;
+    let term = if is_open { cx.replicas.own_ledger().term() } else { 0 };
+    relays::is_wide(cx.config.placement.hosts()).then_some(term)
 }
 
 /// A server of this host has room for the retries of these tries.

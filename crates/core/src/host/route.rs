@@ -372,8 +372,14 @@ impl Host {
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
 
             Message::Suspect(it) => cx.replicas.doubt(cx.now, it.host, &mut cx.out),
-            Message::Ping(Ping { sent_us }) => cx.send(from, Pong { sent_us }),
-            Message::Pong(pong) => admission.handle_pong(cx.now, from, pong),
+            Message::Ping(Ping { sent_us }) => {
+                let open_term = super::admit::open_term(cx);
+                cx.send(from, Pong { sent_us, open_term });
+            }
+            Message::Pong(pong) => {
+                cx.peers.note_pong(cx.now, from, &pong, cx.news.table().term(from));
+                admission.handle_pong(cx.now, from, pong);
+            }
             Message::Watermarks(marks) => {
                 Comparison::handle_watermarks(cx, from, marks);
                 self.heed_comparison();

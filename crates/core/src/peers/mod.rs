@@ -27,7 +27,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use amalgam_wire::{
     Bucket, HostId,
-    peer::{Message, Ping},
+    peer::{Message, Ping, Pong},
 };
 use rustc_hash::FxHashMap;
 
@@ -52,14 +52,17 @@ const QUIET_DIVISOR: u32 = 20;
 const TURNS_MIN: u32 = 10;
 /// An answer is late after this share of the patience. TCP has then had to repeat.
 const LATE_DIVISOR: u32 = 5;
-/// How long a late answer is held against a peer.
+/// How long a late answer is held against a peer, and how long a closed one is pinged after it was last wanted.
 const MEMORY: Duration = Duration::from_secs(2);
 /// A ping that is answered when an outage ends has taken as long as the outage. No wait may be planned by that.
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
 /// A silent peer is checked for this long after anybody last cared. The news of a takeover counts as long.
 const INTEREST: Duration = Duration::from_secs(30);
-/// All hosts together send a closed host one retry in this time.
+/// All hosts together send a closed host one retry in this time, or in a wide fleet one ping.
 const CLOSED_PAUSE: Duration = Duration::from_millis(2);
+/// That ping may leave so much later. With the longest pause, this is how long a host that has opened may be shunned.
+const CLOSED_GRACE: Duration = Duration::from_millis(200);
+const CLOSED_PAUSE_MAX: Duration = Duration::from_millis(400);
 /// A host is in a jam if more peers than this have pings to answer during a lull. Fewer cost few checks.
 const JAM_PEERS: usize = 16;
 /// After so long a ping holds up no check, since it may have been lost without a sign.
@@ -123,7 +126,7 @@ struct Peer {
     reported_at: Time,
     /// Its group has begun a new term, and it has said nothing since. That counts until then.
     deposed_until: Time,
-    /// It has refused a call because it is not open. That counts until then.
+    /// It has said that it is not open. That counts until then.
     closed_until: Time,
     /// Until then it is a stranger, to which there may be no link.
     has_spoken: bool,
@@ -280,6 +283,9 @@ impl Peers {
             return;
         }
         self.tick_at = now + tick;
+        if relays::is_wide(self.peers.len() as u32) {
+            self.check_closed(now);
+        }
         let behind = self.peers.iter().filter(|it| it.pings_out(now) > 0);
         self.is_jammed = !self.lull.is_zero() && behind.count() > JAM_PEERS;
         self.debtors.retain(|&host, _| now.since(self.peers[host as usize].wanted_at) <= INTEREST);
@@ -422,9 +428,24 @@ impl Peers {
 
     /// The host has answered a call, or has refused it because it is not open.
     pub fn note_return(&mut self, now: Time, host: HostId, is_closed: bool) {
-        let pause = (CLOSED_PAUSE * self.peers.len() as u32).min(INTERVAL_MAX);
+        // In a wide fleet only a pong shows that it is open, since a host may answer long after it was deposed.
+        if is_closed || !relays::is_wide(self.peers.len() as u32) {
+            self.note_standing(now, host, is_closed);
+        }
+    }
+
+    /// The host says whether it is closed.
+    fn note_standing(&mut self, now: Time, host: HostId, is_closed: bool) {
+        let pause = (CLOSED_PAUSE * self.peers.len() as u32).min(CLOSED_PAUSE_MAX);
         if let Some(peer) = self.peers.get_mut(host as usize) {
             peer.closed_until = if is_closed { now + pause } else { Time::default() };
+        }
+    }
+
+    /// A pong has come, and the news has that term of its host. One that names no term counts as open.
+    pub fn note_pong(&mut self, now: Time, host: HostId, pong: &Pong, latest_term: u64) {
+        if relays::is_wide(self.peers.len() as u32) {
+            self.note_standing(now, host, pong.open_term.is_some_and(|it| it < latest_term));
         }
     }
 
@@ -435,8 +456,24 @@ impl Peers {
 
     /// Whether tries that can yield should not even call this host. A call that is given up makes news, which every
     /// host passes to every other. In a wide fleet that costs more than the retries do.
-    pub fn is_shunned(&self, host: HostId) -> bool {
-        relays::is_wide(self.peers.len() as u32) && self.health(host) == Health::Deposed
+    pub fn is_shunned(&self, now: Time, host: HostId) -> bool {
+        let asked_at = self.debtors.get(&host).and_then(|it| it.asked_at).map_or(now, |it| it.0);
+        let is_closed = asked_at < self.peers[host as usize].closed_until + CLOSED_GRACE;
+        relays::is_wide(self.peers.len() as u32)
+            && (is_closed || self.health(host) == Health::Deposed)
+    }
+
+    /// A call that a closed host refuses makes news too. So in a wide fleet, pings find out when it has opened.
+    fn check_closed(&mut self, now: Time) {
+        for host in 0..self.peers.len() as HostId {
+            let Peer { closed_until, wanted_at, .. } = self.peers[host as usize];
+            if (closed_until..closed_until + CLOSED_GRACE).contains(&now)
+                && now.since(wanted_at) < MEMORY
+                && !self.debtors.contains_key(&host)
+            {
+                self.begin_check(now, host, Check::Brief);
+            }
+        }
     }
 
     /// Those that are known to be down.

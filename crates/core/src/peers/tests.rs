@@ -184,3 +184,43 @@ fn in_a_jam_a_peer_whose_link_has_broken_is_checked_until_it_answers() {
     assert!(pinged.len() >= 3 && pinged.iter().all(|&host| host == 1), "{pinged:?}");
     assert_eq!(peers.down().count(), 40, "a silence must be noticed as soon as ever");
 }
+
+/// The news has term 3 of host 5.
+fn pong(peers: &mut Peers, ms: u64, open_term: Option<u64>) {
+    let pong = Pong { open_term, ..Pong::default() };
+    peers.heard(at(ms), 5, &Message::Pong(pong));
+    peers.note_pong(at(ms), 5, &pong, 3);
+}
+
+#[test]
+fn a_closed_host_of_a_wide_fleet_is_shunned_until_a_pong_shows_it_open() {
+    let mut peers = peers();
+    peers.note_return(at(0), 5, true);
+    peers.note_return(at(1), 5, false);
+    assert!(!peers.is_down(at(300), 5) && turn(&mut peers, 300, &[]).is_empty());
+    // First it is closed, and then it has yet to hear that it was deposed. Each pong is slow.
+    for (ms, open_term) in [(450, 0), (1200, 2), (1950, 3)] {
+        assert_eq!(turn(&mut peers, ms, &[]), [5]);
+        assert!(peers.is_shunned(at(ms), 5) && peers.is_shunned(at(ms + 300), 5));
+        pong(&mut peers, ms + 300, Some(open_term));
+    }
+    assert!(!peers.is_shunned(at(2251), 5) && !peers.is_closed(at(2251), 5));
+}
+
+#[test]
+fn no_host_is_shunned_for_an_old_refusal_or_for_a_pong_that_names_no_term() {
+    let mut peers = peers();
+    peers.note_return(at(0), 5, true);
+    assert!(turn(&mut peers, 450, &[]).is_empty(), "nobody wants it");
+    assert!(!peers.is_shunned(at(600), 5));
+    peers.note_return(at(4000), 5, true);
+    pong(&mut peers, 4001, None);
+    assert!(!peers.is_shunned(at(4002), 5));
+}
+
+#[test]
+fn a_narrow_fleet_shuns_nobody() {
+    let mut peers = Peers::new(&Config::new(0, Placement::ring(48, 4)));
+    peers.note_return(at(0), 5, true);
+    assert!(peers.is_closed(at(1), 5) && !peers.is_shunned(at(1), 5));
+}

@@ -30,10 +30,10 @@ pub struct Overheads {
     pub handshake: Duration,
     /// For each request to the disk.
     pub disk: Duration,
-    /// At each end, for each row of news in a message.
-    pub news_row: Duration,
-    /// At each end, for each thousand bytes of news.
-    pub news_kb: Duration,
+    /// At each end, for each thousand bytes of news in rows.
+    pub rows_kb: Duration,
+    /// The same for packed news.
+    pub packed_kb: Duration,
     /// How many cores all hosts share. If none is given, each host has one of its own.
     pub cores: Option<u32>,
 }
@@ -41,14 +41,14 @@ pub struct Overheads {
 impl Overheads {
     /// About those of a virtual machine: see `journal/follow-up.md`.
     pub fn measured(cores: Option<u32>) -> Self {
-        let (news_row, news_kb) = Default::default();
+        let (rows_kb, packed_kb) = Default::default();
         let (wake_up, segment, handshake, disk) = (us(30), us(15), us(500), us(45));
-        Self { wake_up, segment, handshake, disk, news_row, news_kb, cores }
+        Self { wake_up, segment, handshake, disk, rows_kb, packed_kb, cores }
     }
 
     /// With what news cost on 400 virtual machines: see `journal/news-storms.md`.
     pub fn with_news(self) -> Self {
-        Self { news_row: Duration::from_nanos(300), news_kb: us(8), ..self }
+        Self { rows_kb: us(13), packed_kb: us(4), ..self }
     }
 
     /// As if all links had been made ahead, which daemons do.
@@ -138,11 +138,12 @@ impl World {
             other => other.news_mut().and_then(|it| it.as_ref()),
         };
         let Some(update) = update.filter(|it| it.since.is_some()) else { return };
-        let (rows, bytes) = (update.rows.len() as u32, update.encoded_len() as u32);
-        self.count("sim_news_rows", rows.into());
-        self.count("sim_news_bytes", bytes.into());
+        let rows = update.rows.iter().map(|it| it.encoded_len() as u32 + 2).sum::<u32>();
+        let packed = update.packed.as_ref().map_or(0, |it| it.len() as u32);
+        self.count("sim_news_bytes_in_rows", rows.into());
+        self.count("sim_news_bytes_packed", packed.into());
         for id in [from, to] {
-            self.kernel.charge(id, |it| it.news_row * rows + it.news_kb * bytes / 1000);
+            self.kernel.charge(id, |it| (it.rows_kb * rows + it.packed_kb * packed) / 1000);
         }
     }
 

@@ -131,7 +131,7 @@ impl Branch {
         if host >= cx.config.placement.hosts()
             || redeems.is_none() && cx.peers.is_down(cx.now, host)
             || redeems.is_none()
-                && cx.peers.is_shunned(host)
+                && cx.peers.is_shunned(cx.now, host)
                 && Marks::from(cx.marks.of(self.txn)).contains(Marks::CAN_YIELD)
             || cx.peers.is_closed(cx.now, host)
                 && Marks::from(cx.marks.of(self.txn)).contains(Marks::RETRY | Marks::CAN_YIELD)
