@@ -142,6 +142,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [**One window**](one-window.md) | What did each controller of overload buy? | Little that one admission window does not |
 | [**Lines**](lines.md) | How do retries at a hot lock neither starve nor swamp it? | They keep their place in a line, and the lock invites them |
 | [**Stragglers**](stragglers.md) | Why did a few slow hosts jam a whole fleet? | Their own owners were held back for nothing, and hot locks let a second waiter in |
+| [**Storms of news**](news-storms.md) | Why did one slow host make thousands of deaths a second? | It was closed, and each call that it refused made one. Pings now find out when it opens |
 | [**Stuck holders**](stuck-holders.md) | Why did a wide fleet never recover from a stall at its hot keys? | Waiters drew more waiters. In a jam, nobody who can yield waits behind a holder that stands still |
 
 ## Processes, packets and CPU

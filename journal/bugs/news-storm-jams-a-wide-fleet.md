@@ -13,7 +13,7 @@ A transaction that gives a call up is declared dead, and every host passes that 
 
 ## The fix
 Only new deaths are sent and logged, and a wide fleet stops calling a host as soon as it is known to be deposed. [The journal](../stragglers.md#news) has the figures.
-Each death still crosses every link once. The 400 machines have not been run again, so we do not know that this is enough.
+Later we found that most deaths came from calls that a closed host refused. [Such a host is now pinged and not called](../news-storms.md), and news travels packed. Each death still crosses every link once.
 
 ## Tests
-`a_death_is_sent_without_the_earlier_ones` and `a_wide_fleet_soon_stops_calling_a_deposed_host_and_so_makes_little_news`.
+`a_death_is_sent_without_the_earlier_ones`, `a_host_that_stays_closed_makes_few_deaths_and_those_travel_packed` and `a_wide_fleet_soon_stops_calling_a_deposed_host_and_so_makes_little_news`.
