@@ -1041,6 +1041,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [One user with many small servers could have the callers of another's larger server aborted](small-servers-turned-bystanders-away.md) | fixed |
 |  | [Small updates of a large store make every daemon of its group several times as large as the store](small-updates-swell-every-daemon.md) | fixed |
 |  | [A snapshot can show half of a transaction that follows two checkpoints](snapshot-loses-track-of-an-heirs-heir.md) | fixed |
+|  | [A snapshot on a daemon of 0.3.0 did not say why it failed](snapshot-on-an-old-daemon-names-no-cause.md) | fixed |
+|  | [A snapshot could go on opening for seconds after its deadline](snapshot-opens-past-its-deadline.md) | fixed |
 |  | [A snapshot shows a topic's present events beside earlier values](snapshot-reads-present-events.md) | fixed |
 |  | [The manual says that a request may be any bytes, but one prefix is refused](some-requests-cannot-be-sent.md) | fixed |
 |  | [Parallel parts that each check a key and then increment it are vetoed even under `transact`](sound-parallel-work-is-vetoed-for-good.md) | fixed |

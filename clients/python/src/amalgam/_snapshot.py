@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from contextlib import suppress
 
-from ._errors import Error, Vetoed, leaves
+from ._errors import Error, Refused, Vetoed, leaves
 from ._id import id_to_wire
 from ._native import Opening
 from ._transaction import AsyncTransaction
@@ -33,6 +33,14 @@ class Stores:
 
     async def open(self, tx: AsyncTransaction, asker: AsyncTransaction) -> None:
         """Both have begun as snapshots. The second asks the writers' hosts, and ends here."""
+        # Both came with 0.4.0. An earlier daemon has begun ordinary transactions.
+        if not tx._link.welcome.takes_attendance:
+            raise Refused("this host's daemon is too old for snapshots: upgrade it to 0.4.0")
+        # The second has begun later, and so has a later deadline.
+        async with tx._in_time():
+            await self._open(tx, asker)
+
+    async def _open(self, tx: AsyncTransaction, asker: AsyncTransaction) -> None:
         opening, is_open = Opening(self._all), False
         while not is_open:
             caller = asker if opening.is_asking() else tx

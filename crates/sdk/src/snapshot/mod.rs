@@ -20,6 +20,7 @@ pub const OPEN_MAX: usize = 64;
 /// The longest that a snapshot which begins can make a store's new writers wait.
 pub const PAUSE_MAX: Duration = Duration::from_secs(1);
 
+const NO_SNAPSHOTS: &str = "this host's daemon is too old for snapshots: upgrade it to 0.4.0";
 const LACKING: &str =
     "the snapshot lacks a store, which it did not name or which has restarted since: on host ";
 
@@ -91,6 +92,15 @@ impl Host {
 
 /// Opens the snapshot as which `txn` has begun on this host.
 pub(crate) async fn open(host: &Host, txn: &Caller, stores: &[StoreName]) -> Result<()> {
+    // Both came with 0.4.0. An earlier daemon has begun an ordinary transaction.
+    if !txn.link.takes_attendance() {
+        return Err(Error::Refused(NO_SNAPSHOTS.into()));
+    }
+    // The second transaction begins later, and so has a later deadline.
+    txn.within_deadline(open_with_asker(host, txn, stores)).await
+}
+
+async fn open_with_asker(host: &Host, txn: &Caller, stores: &[StoreName]) -> Result<()> {
     let (mut opening, asker) = (Opening::new(stores.into()), host.begin_unopened(None).await?);
     loop {
         let caller = if opening.is_asking() { &asker } else { txn }.for_chores();

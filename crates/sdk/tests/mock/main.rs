@@ -8,3 +8,4 @@ mod identity;
 mod outcomes;
 mod plans;
 mod servers;
+mod snapshots;
