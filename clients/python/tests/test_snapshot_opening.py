@@ -12,13 +12,13 @@ from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
 
 
-async def error_of_a_snapshot(timeout: float, *, is_daemon_new: bool) -> Error:
+async def error_of_a_snapshot(seconds: float, *, is_daemon_new: bool) -> Error:
     """Its second transaction has an hour, and the daemon never confirms that one."""
     told: asyncio.Queue[Error] = asyncio.Queue()
     hosts: list[AsyncHost] = []
 
     async def client(path: Path) -> None:
-        async with AsyncHost(path, timeout=timeout).with_snapshot([]) as host:
+        async with AsyncHost(path, timeout=seconds).with_snapshot([]) as host:
             hosts.append(host)
             with pytest.raises(Error) as raised:
                 async with host.transaction():
