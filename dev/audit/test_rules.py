@@ -435,6 +435,15 @@ class Rules(unittest.TestCase):
                 sound(story := Story())
                 self.assertEqual(story.broken_rules(), {})
 
+    def test_a_snapshot_may_fail_to_open_only_for_the_birth_host_of_a_writer_in_its_stores(self):
+        for written, is_excused in ((B, True), (R, False)):
+            story = Story()
+            story.run(13, 1100, 1110, [], {"reason": "failure"}, steps=[read(B)])
+            story.history[-1]["snapshot"] = True
+            story.run(14, 900, 1105, [(add(written, 1), 901)], {"reason": "failure"})
+            story.history[-1]["txn"] = "3.1.1"
+            self.assertEqual("no_false_alarm" not in story.broken_rules(), is_excused)
+
     def test_a_decision_waits_for_the_group_of_its_birth_host(self):
         remote_owner_hears_late(story := Story(), 5, 6)
         self.assertNotIn("decided_in_5_s", story.broken_rules())

@@ -178,6 +178,15 @@ def joined_late(record: Record, attempt: dict) -> bool:
     return attempt.get("reason") == "vetoed" and any(f'both lead to "{key}"' in attempt.get("detail", "") for key in contested_keys(pairs))
 
 
+def hosts_of_writers(record: Record, attempt: dict) -> set[int]:
+    """As a snapshot opens, it asks the birth hosts of those who are writing in its stores."""
+    if not attempt.get("snapshot") or "txn" in attempt:
+        return set()
+    stores = {cell(step)[:2] for step in every_step(record.plans[attempt["id"]]["steps"]) if "key" in step}
+    meanwhile = (each for each in record.attempts if each["begin_us"] <= attempt["end_us"] and attempt["begin_us"] <= told(each))
+    return {record.birth(each) for each in meanwhile if any(op["op"] == "add" and cell(op)[:2] in stores for op in each["ops"])}
+
+
 def no_false_alarm(record):
     """To blame a host needs a fault or a change, now or in the last 5 s, on one of the attempt's hosts or a majority of theirs."""
     for attempt in record.attempts:
@@ -192,6 +201,7 @@ def no_false_alarm(record):
                 or any(len(group & shaken) > 1 for group in groups)
                 or any(record.was_changed(host, start, end) for host in hosts)
                 or any(low <= end and start <= high for low, high in stalls)
+                or record.faults_on(hosts_of_writers(record, attempt), start, end)
             ):
                 known = "after a call that had returned, " if joined_late(record, attempt) else ""
                 yield f"{known}{name(attempt)} at {end}: {attempt.get('reason', 'unknown')}: {attempt.get('detail')}"
