@@ -146,7 +146,7 @@ class Cluster:
     async def found(self):
         founders = self.header.get("founders", self.header["hosts"])
         replicas = self.header.get("replicas", min(4, founders))
-        init = "init" if replicas in (4, 6) else "init-old-size"
+        init = "init" if replicas in (4, 6) or self.header.get("is_of_an_earlier_build") else "init-old-size"
         await self.amalgam(init, "--dir", self.root / "fleet", "--hosts", founders, "--replicas", replicas, *word(self.header))
         if any(service.get("tower") for service in self.services):
             self.rust_owners = subprocess.Popen([self.tower_cells, self.root, json.dumps(self.services)])

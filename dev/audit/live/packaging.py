@@ -146,7 +146,7 @@ def upgrade_in_a_crash(seed):
 
 def upgrade_of_three_replicas_of_five(seed):
     """Only three have the earlier build's last commits. This one starts on two of those and the two laggards, and the third comes last."""
-    trace = loaded(seed, 5, replicas=5)
+    trace = loaded(seed, 5, replicas=5, is_of_an_earlier_build=True)
 
     async def prepare(cluster):
         cluster.later, cluster.binary = cluster.binary, Path(os.environ["AUDIT_EARLIER"]).resolve()
