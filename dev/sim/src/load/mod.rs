@@ -23,7 +23,7 @@ use self::{
     plan::Plan,
     server::{Server, Waits},
 };
-pub use crate::world::Overheads;
+pub use crate::world::{Overheads, SlowLink};
 use crate::{
     actors::{Actor, Role, Starter},
     dice::{Dice, ms, us},
@@ -89,6 +89,16 @@ pub enum Ending {
 
 /// Returns a story for each transaction, and what the cluster counted meanwhile.
 pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Counters) {
+    play_with_slow_links(trace, conditions, &[], seed)
+}
+
+/// As [`play`], with links that are slow from the trace's start.
+pub fn play_with_slow_links(
+    trace: &Trace,
+    conditions: Conditions,
+    slow_links: &[SlowLink],
+    seed: u64,
+) -> (Vec<Story>, Counters) {
     // Slow processors would still be busy with the first start when the trace begins.
     let quick = Conditions { cpu: Duration::ZERO, slow_cpu: Duration::ZERO, ..conditions };
     let mut world = World::new(mix(trace.header.hosts.into(), quick), Dice::new(seed), None);
@@ -115,6 +125,7 @@ pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Co
     world.run_until(START);
     (world.mix.speeds.cpu, world.mix.speeds.slow_cpu) = (conditions.cpu, conditions.slow_cpu);
     world.network.packet_time = conditions.packets_per_second.map(|rate| ms(1000) / rate);
+    world.network.slow_links = slow_links.to_vec();
     world.kernel.overheads = conditions.overheads;
     let before = world.counters();
     let last_due = Time(START.0 + trace.transactions.last().map_or(0, |it| it.at_us));

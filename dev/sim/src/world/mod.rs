@@ -22,7 +22,7 @@ pub use self::{
     censuses::Censuses,
     kernel::Overheads,
     machine::{Machine, Soundness},
-    network::{Censor, Cut, Manner, Noise},
+    network::{Censor, Cut, Manner, Noise, SlowLink},
     process::{Process, Stimulus},
 };
 use crate::{

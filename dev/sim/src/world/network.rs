@@ -33,6 +33,17 @@ pub struct Cut {
     pub manner: Manner,
 }
 
+/// One host's own link, whose queue fills and drains whatever that host sends.
+#[derive(Clone, Copy, Debug)]
+pub struct SlowLink {
+    /// It delays all messages from and to this host.
+    pub host: HostId,
+    /// The delay rises to this, and falls back to a tenth of it.
+    pub peak: Duration,
+    /// The time from one peak to the next.
+    pub period: Duration,
+}
+
 /// What a cut does to a message.
 #[derive(Clone, Copy, Debug)]
 pub enum Manner {
@@ -64,6 +75,7 @@ pub struct Network {
     /// When the last message that noise has struck was lost, or will arrive.
     noisy_until: FxHashMap<(HostId, HostId), Time>,
     pub cuts: Vec<Cut>,
+    pub slow_links: Vec<SlowLink>,
     pub censors: Vec<Censor>,
     /// When a censor last stopped a host's fence to a birth host, and a ward's append to a guardian.
     fence_censored_at: FxHashMap<(HostId, HostId), Time>,
@@ -92,6 +104,13 @@ impl Cut {
     }
 }
 
+impl SlowLink {
+    fn delay(&self, now: Time) -> Duration {
+        let phase = (now.0 as f64 / self.period.as_micros() as f64).fract();
+        self.peak.mul_f64(1.0 - 1.8 * (phase - 0.5).abs())
+    }
+}
+
 impl Censor {
     fn stops(&self, now: Time, from: HostId, to: HostId, message: &Message) -> bool {
         now < self.until
@@ -111,6 +130,7 @@ impl Network {
             noise,
             noisy_until,
             cuts,
+            slow_links: Vec::new(),
             censors,
             fence_censored_at,
             append_censored_at,
@@ -207,7 +227,9 @@ impl Network {
             self.note_noise(from, to, now);
             return Passage::Lost { noticed: dice.chance(self.noise.noticed) };
         }
-        let mut at = sent.max(ready_at) + self.delay(dice);
+        let slow_links = self.slow_links.iter().filter(|it| it.host == from || it.host == to);
+        let slowness: Duration = slow_links.map(|it| it.delay(now)).sum();
+        let mut at = sent.max(ready_at) + self.delay(dice) + slowness;
         let has_tail = !self.speeds.tail.is_zero();
         if (has_tail || self.packet_time.is_some())
             && self.last_packets.insert((from, to), now) != Some(now)
