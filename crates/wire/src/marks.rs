@@ -29,6 +29,8 @@ bitflags::bitflags! {
         const INVITED = 1 << 16;
         /// It can yield, and locks turn much of its birth host's work away. So it waits behind no holder that is stuck.
         const WARY = 1 << 17;
+        /// Only on a call between hosts, and of its sender: that host's round trips have lately been long.
+        const SEES_JAM = 1 << 18;
     }
 }
 

@@ -69,6 +69,7 @@ impl Host {
         };
         admission.flush(cx.now, &signals, || cx.peers.take_answers(cx.now), &mut cx.out);
         cx.strain.is_network_full = admission.is_network_full(cx.now);
+        cx.marks.sees_jam = admission.sees_jam(cx.now);
         cx.strain.is_backlog_limited = admission.is_backlog_limited();
         cx.strain.round_trip = admission.round_trip();
     }

@@ -284,6 +284,9 @@ impl Host {
         match message {
             Message::Call(Call { txn, marks, .. }) => {
                 cx.marks.set(txn, marks.into());
+                if from != cx.config.host {
+                    admission.handle_call(marks.into());
+                }
                 txns.handle_message(&mut cx.for_txns(), from, message);
                 if txns.table().age(txn).is_none() {
                     cx.marks.remove(txn);

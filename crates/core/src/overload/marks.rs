@@ -32,12 +32,21 @@ pub(crate) struct MarkTable {
     untold: VecDeque<(Time, TxnId)>,
     /// Those that have got the mark `CROWDED` in this turn.
     crowded: Vec<TxnId>,
+    /// This host's calls say so.
+    pub sees_jam: bool,
 }
 
 impl MarkTable {
     /// For the field `marks` of a message.
     pub fn of(&self, txn: TxnId) -> Option<u32> {
         self.marks.get(&txn).and_then(|&it| it.into())
+    }
+
+    /// The same for a call to another host.
+    pub fn of_call(&self, txn: TxnId) -> Option<u32> {
+        let mut marks = Marks::from(self.of(txn));
+        marks.set(Marks::SEES_JAM, self.sees_jam);
+        marks.into()
     }
 
     pub fn is_blocker(&self, txn: TxnId) -> bool {
@@ -51,7 +60,7 @@ impl MarkTable {
     /// Takes the marks of a begin, a hand-over or a call. They replace what was known of the owner.
     pub fn set(&mut self, txn: TxnId, marks: Marks) {
         self.marks.entry(txn).and_modify(|all| all.remove(OF_THE_OWNER));
-        self.insert(txn, marks);
+        self.insert(txn, marks - Marks::SEES_JAM);
     }
 
     /// Adds what has been learnt of the waits of a transaction that has a branch here.

@@ -8,7 +8,7 @@
 //! | a lock | its last try was turned away | the lock's line or a pause, and the budget of [`retries`] and their [`backlog`] |
 //! | a lock, if it cannot be retried | its user's other such tries wait in full queues | [`crowds`] |
 //!
-//! A [`straggler`] reads nothing into those delays, since they are its own.
+//! A [`straggler`] reads nothing into those delays, since they are its own. Nor does a host whose [`own_link`] is slow.
 //!
 //! Lock queues are capped by the servers themselves, which read the [`marks`] on each call.
 
@@ -16,6 +16,7 @@ mod backlog;
 mod crowds;
 mod delays;
 mod marks;
+mod own_link;
 mod pings;
 mod queue;
 mod retries;
@@ -38,6 +39,7 @@ use self::{
     backlog::Backlog,
     crowds::Crowd,
     delays::{Calls, RoundTrips},
+    own_link::OwnLink,
     pings::Pings,
     queue::{Line, Queue, Request},
     retries::{PAUSE_MAX, Pause, Retries},
@@ -58,6 +60,7 @@ pub(crate) struct Admission {
     calls: Calls,
     round_trips: RoundTrips,
     straggler: Straggler,
+    own_link: OwnLink,
     /// A crowd has waited in this epoch, though perhaps not at its very end.
     was_crowded: bool,
     retries: Retries,
@@ -104,6 +107,7 @@ impl Admission {
             calls,
             round_trips,
             straggler: Straggler::default(),
+            own_link: OwnLink::default(),
             was_crowded: false,
             backlog: Backlog::default(),
             retries: Retries::new(seed),
@@ -165,6 +169,12 @@ impl Admission {
         let delay = took.saturating_sub(Duration::from_micros(served.into()));
         self.calls.note(delay, returned.served_us.is_none());
         self.straggler.note_return(returned.served_us.is_none());
+        self.own_link.note_return(delay);
+    }
+
+    /// Another host has called this one.
+    pub fn handle_call(&mut self, marks: Marks) {
+        self.own_link.note_call(marks.contains(Marks::SEES_JAM));
     }
 
     /// A peer has answered a host that has no guardians, and so must time its round trips with pings.
@@ -242,6 +252,7 @@ impl Admission {
                 return Some(Admitted { marks: request.marks(now), request, spends_budget });
             }
             let has_spare = self.straggler.is_one(now)
+                || self.own_link.is_slow()
                 || self.window.has_room(now, BACKLOG_SHARE) && self.retries.can_afford(true);
             let (request, is_backlog) = self.queue.pop(now, has_spare)?;
             let is_doomed = request.lost_host.is_some_and(&mut is_away);
@@ -310,6 +321,8 @@ impl Admission {
         let round_trip = signals.round_trip.or(self.pings.take_round_trip());
         self.round_trips.note(now, round_trip, signals.awaited_since);
         self.straggler.note_turn(now, signals.lateness);
+        let awaited = signals.awaited_since.map(|at| now.since(at));
+        self.own_link.note_turn(self.sees_jam(now), round_trip.max(awaited).unwrap_or_default());
         self.was_crowded |= self.queue.is_crowded(now);
         let epoch = if self.is_network_full(now) { RoundTrips::EPOCH } else { EPOCH };
         if now.since(self.window.epoch_began()) >= epoch {
@@ -351,12 +364,18 @@ impl Admission {
             out.count("straggler_epochs");
             self.round_trips.excuse();
         }
-        let shortage = match self.round_trips.end_epoch(now, hosts, places, take_answers) {
+        let mut of_network = self.round_trips.end_epoch(now, hosts, places, take_answers);
+        let has_slow_link = self.own_link.is_slow();
+        if has_slow_link {
+            out.count("slow_link_epochs");
+            of_network = Shortage::None;
+        }
+        let shortage = match of_network {
             // Its queue lengthens the hold of every lock whose holder needs this host, and those are past their limit.
             Shortage::None if self.straggler.is_swamped(now) && self.backlog.is_limited() => {
                 Shortage::Severe { factor: 1.0, least: FEW as f64 }
             }
-            Shortage::None if is_straggler => Shortage::Own,
+            Shortage::None if is_straggler || has_slow_link => Shortage::Own,
             // Promise 2 is at stake on a host that is far behind.
             Shortage::None
                 if signals.is_strained && signals.lull > EPOCH && !self.window.carries_load() =>
@@ -385,7 +404,12 @@ impl Admission {
     }
 
     pub fn is_network_full(&self, now: Time) -> bool {
-        self.round_trips.is_jammed(now) && self.window.places().is_some()
+        self.sees_jam(now) && self.window.places().is_some() && !self.own_link.is_slow()
+    }
+
+    /// Whether its round trips have lately been long, whatever the cause.
+    pub fn sees_jam(&self, now: Time) -> bool {
+        self.round_trips.is_jammed(now)
     }
 
     /// When it next looks at its queue, if anybody waits there.

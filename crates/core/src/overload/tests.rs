@@ -281,3 +281,29 @@ fn an_old_retry_in_line_whose_deadline_has_passed_is_looked_at_once_and_then_ref
     admission.flush(now + EPOCH, &signals, Answers::default, &mut out);
     assert_eq!(admission.len(), 0);
 }
+
+#[test]
+fn a_jam_holds_nobody_back_if_the_hosts_that_fill_its_link_see_none() {
+    let (calm, jam) = (Marks::empty(), Marks::SEES_JAM);
+    // The marks of two calls that come in each step, the returns of its own calls, and its round trips.
+    for (calls, returns, round_trip_ms, is_limited) in [
+        (&[calm, calm][..], 2, 150, false),
+        (&[calm, jam], 2, 150, true),
+        (&[], 0, 150, true),
+        (&[calm, calm], 10, 150, true),
+        (&[calm, calm], 2, 2000, true),
+    ] {
+        let mut host = WideHost::calm();
+        // What callers have said before the jam does not count.
+        (0..100).for_each(|_| host.admission.handle_call(calm));
+        let begun = (0..300).filter(|step| {
+            calls.iter().for_each(|&it| host.admission.handle_call(it));
+            let returned = Return { served_us: Some(0), ..Return::default() };
+            (0..returns).for_each(|_| host.admission.handle_return(Duration::ZERO, &returned));
+            host.step(CALM, Some(round_trip_ms + step / 25 % 2 * 50), None) && *step >= 200
+        });
+        let (begun, case) = (begun.count(), format!("{calls:?}, {returns}, {round_trip_ms} ms"));
+        assert_eq!((host.is_limited(), begun < 100), (is_limited, is_limited), "{case}");
+        assert!(host.admission.sees_jam(host.now), "{case}");
+    }
+}

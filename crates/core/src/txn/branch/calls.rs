@@ -168,7 +168,7 @@ impl Branch {
             confirms,
             audit,
             waives_proof: waives_proof.then_some(true),
-            marks: cx.marks.of(self.txn),
+            marks: cx.marks.of_call(self.txn),
             is_chained: self.chain.is_chained().then_some(true),
             trace: self.observed.trace(),
             user: Some(self.user).filter(|&it| it != 0),

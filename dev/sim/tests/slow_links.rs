@@ -1,0 +1,42 @@
+//! One machine of a fleet has a slow link and a slow disk, while its processors keep up.
+
+use std::time::Duration;
+
+use amalgam_lab::{trace::Trace, workload::Workload};
+use amalgam_sim::load::{Conditions, Ending, SlowLink, play_with_slow_links};
+
+const SLOW: u16 = 4;
+
+#[test]
+fn a_host_whose_own_link_and_disk_are_slow_keeps_serving_its_owners() {
+    let ms = Duration::from_millis;
+    let faults = vec![format!("slow_disk@0s+5s:{SLOW}/12ms").parse().unwrap()];
+    let workload = Workload { hottest_rate: 2.0, faults, ..Workload::new(8, 3, 600.0, 4.0, 1) };
+    let trace: Trace = workload.trace().collect();
+    let link = SlowLink { host: SLOW.into(), peak: ms(70), period: ms(1300) };
+    for never_rolled_back in [false, true] {
+        let conditions = Conditions {
+            replicas: 6,
+            never_rolled_back,
+            round_trip: ms(2),
+            tail: ms(8),
+            packets_per_second: None,
+            fsync: ms(1),
+            cpu: Duration::ZERO,
+            slow_cpu: Duration::ZERO,
+            overheads: None,
+            drain: ms(5000),
+        };
+        let (stories, counters) = play_with_slow_links(&trace, conditions, &[link], 1);
+        assert!(stories.iter().all(|it| matches!(it.end, Some((_, Ending::Done)))));
+        let own = trace.transactions.iter().zip(&stories).filter(|it| it.0.from == SLOW);
+        // A retry also pauses by design, so only those count that needed none.
+        let firsts = own.filter(|it| it.1.aborts.is_empty());
+        let mut waits = Vec::from_iter(firsts.map(|it| it.1.held_back));
+        assert!(waits.len() > 100, "only {} needed no retry", waits.len());
+        waits.sort_unstable();
+        let wait = waits[waits.len() * 95 / 100];
+        assert!(wait < ms(500), "one owner in twenty waits for {wait:?} to begin");
+        assert!(counters["slow_link_epochs"] > 0, "the link was not slow enough");
+    }
+}
