@@ -144,6 +144,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [**Stragglers**](stragglers.md) | Why did a few slow hosts jam a whole fleet? | Their own owners were held back for nothing, and hot locks let a second waiter in |
 | [**Storms of news**](news-storms.md) | Why did one slow host make thousands of deaths a second? | It was closed, and each call that it refused made one. Pings now find out when it opens |
 | [**Stuck holders**](stuck-holders.md) | Why did a wide fleet never recover from a stall at its hot keys? | Waiters drew more waiters. In a jam, nobody who can yield waits behind a holder that stands still |
+| [**Slow links**](slow-links.md) | Why did a few hosts of 400 refuse their own owners? | They took their own slow link for a full network. Calls now say whether their sender sees a jam too |
 
 ## Processes, packets and CPU
 | entry | question | answer |

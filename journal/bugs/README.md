@@ -30,6 +30,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
+|  | [Far past the limit of a key with early locks, most plans use up their tries](plans-far-past-the-limit-spend-their-tries.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
 |  | [A PostgreSQL statement that locks a whole table waits until maintenance of that table has ended](postgres-maintenance-holds-up-a-scan.md) | open |
@@ -41,7 +42,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
-|  | [A host whose own link and disk are slow can refuse most of its owners](slow-link-holds-back-its-owners.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
@@ -1017,6 +1017,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | fixed |
 |  | [A slow guardian of an added host refused the operator's word](slow-guardian-refused-the-word.md) | fixed |
 | H21 | [A deadlock through a host whose answers are over 700 ms later than the others' could stand for over 3 s](slow-hosts-delay-their-cycles.md) | fixed |
+|  | [A host whose own link and disk were slow could refuse most of its owners](slow-link-holds-back-its-owners.md) | fixed |
 |  | [Python tasks that race, and take over a second between their calls, are vetoed even under `transact`](slow-parts-race-again-in-the-retry.md) | fixed |
 |  | [In a jam, slow readers kept all writers from a lock whose oldest in line had given up](slow-readers-starve-wary-writers.md) | fixed |
 |  | [A veto was reported as a failure when cancelled calls took over 50 ms to return](slow-returns-hid-a-veto.md) | fixed |

@@ -14,8 +14,9 @@ Transactions that used only cool keys had a p50 of over 200 ms, and over 1% of t
 
 ## The cause
 It is only partly known. A transaction that waits for one hot key holds others, so one slow lock fills the queues of the next. The typical commit waited 0.9 s for locks, and 0.3 s to begin.
-A host does not know which keys a new transaction will use, so the cool ones wait to begin behind the rest.
+The admission window had no part in it: [those who waited to begin were retries in the lines of locks](../slow-links.md#hot-keys-are-another-matter).
+Since [the rule for stuck holders](../stuck-holders.md), 100 simulated hosts keep their rate. Cool keys still wait for holders who wait for hot ones.
 
 ## Tests
 `past_the_limit_of_many_hot_keys_the_cool_ones_keep_twice_their_p99`, which is expected to fail. It folds that mix onto twelve simulated hosts, and has long round trips in place of slow machines.
-With round trips of 6, 12 and 24 ms, the hot keys take the cool ones' p99 from 41 to 49 ms, from 68 to 173, and from 136 to never.
+With round trips of 6, 12 and 24 ms, the hot keys take the cool ones' p99 from 41 to 49 ms, from 68 to 173, and from 136 to never. That last figure is now 339.
