@@ -17,7 +17,7 @@ But one host's slow link stays slow, so its window never opened again. The rule 
 A host that sees a jam counts the calls that come from then on. If three quarters lack the mark, it gets a straggler's window of 128.
 It goes on marking its own calls, so that hosts cannot excuse each other. Two things end the excuse: a delay of over 500 ms, since the calls in such a queue may be older than the jam, and a link whose calls are over three quarters its own.
 
-A host of 0.3.0 never sets the mark. During an upgrade, a new host among old ones therefore holds back only at those two bounds.
+So [a host that nobody calls is still held back](bugs/slow-link-needs-callers.md). A host of 0.3.0 never sets the mark. During an upgrade, a new host among old ones therefore holds back only at those two bounds.
 
 ## What it gains by itself
 Eight simulated hosts at 600 a second for 4 s, with 5 s more to finish. One has fsyncs of 12 ms, and a link whose delay each way goes from 7 to 70 ms and back in 1.3 s. The cells are of that host's 205 to 216 transactions, for seeds 1 to 3.

@@ -300,10 +300,25 @@ fn a_jam_holds_nobody_back_if_the_hosts_that_fill_its_link_see_none() {
             calls.iter().for_each(|&it| host.admission.handle_call(it));
             let returned = Return { served_us: Some(0), ..Return::default() };
             (0..returns).for_each(|_| host.admission.handle_return(Duration::ZERO, &returned));
-            host.step(CALM, Some(round_trip_ms + step / 25 % 2 * 50), None) && *step >= 200
+            host.step(CALM, Some(round_trip_ms + step), None) && *step >= 200
         });
         let (begun, case) = (begun.count(), format!("{calls:?}, {returns}, {round_trip_ms} ms"));
         assert_eq!((host.is_limited(), begun < 100), (is_limited, is_limited), "{case}");
         assert!(host.admission.sees_jam(host.now), "{case}");
     }
+}
+
+// Known issue: journal/bugs/slow-link-needs-callers.md
+#[test]
+#[should_panic(expected = "its owners are held back")]
+fn a_host_with_a_slow_link_serves_its_owners_after_a_stall_although_nobody_calls_it_any_more() {
+    let mut host = WideHost::calm();
+    for step in 0..100 {
+        host.admission.handle_call(Marks::empty());
+        host.step(CALM, Some(150 + step), None);
+    }
+    assert!(host.admission.own_link.is_slow());
+    host.step(CALM, Some(700), None);
+    (0..100).for_each(|step| _ = host.step(CALM, Some(150 + step), None));
+    assert!(!host.is_limited(), "its owners are held back");
 }
