@@ -43,6 +43,8 @@ Packing changes no count of deaths, and 54 hosts spend little on news, so the ga
 
 The price of change 1: a try that would have waited for a host that reopens soon now fails, and pauses before its retry. In that run of 400 hosts, the p99 of all went from 1.8 to 2.0 s, and that of bystanders from 596 to 445 ms.
 
+On real processes, 54 hosts at 300 a second had a pause, a cut and a kill, once with the defaults and once with `machines_are_never_rolled_back`. All committed, and both histories passed. Other work shared their four cores, so the times say nothing.
+
 ## What failed
 - **More patience with a ward that still writes.** Guardians gave it up to 1.5 s to answer a probe. With changes 1 and 2, two runs with swamped hosts were the same to the digit. A host that is far behind has long turns, and is silent in them. [The patch](news-storms-busy-wards.patch) is not applied.
 - **Shunning a host from the news of its deposition,** before it is quiet, saved a tenth of the remaining deaths in one case and none in another.
