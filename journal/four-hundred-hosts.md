@@ -173,4 +173,4 @@ Three alternating runs of `amalgam bench` on 32 idle cores, with seeds 8100 to 8
 | `--hosts 64 --services 3 --rate 5000 --seconds 8 --hottest-rate 5`, a pause of 1.5 s and a cut of two hosts | 2,300, 1,970, 2,110; 2,020, 2,280, 2,040 | 177 to 180; 178 to 180 | 54; 48 |
 
 In the last row, the bystanders' p99 in their worst second was 144, 127 and 129 ms before, and 117, 122 and 124 after. So 64 hosts are too few for a storm of news.
-The second row may be worse than before: two of its three runs are above the earlier range. We have not looked for a cause.
+The second row looked worse than before. [Nine more runs of each](always-paced.md#had-the-setting-become-slower) put that within the noise.

@@ -25,7 +25,7 @@ from options import Build, Run
 from table import Row, tabulate
 
 # From the word to begin, for it to reach every machine. The bare pattern starts up in that time.
-CUE_S, BARE_CUE_S, CUE_S_EACH = 0.3, 2.5, 0.001
+CUE_S, BARE_CUE_S, CUE_S_EACH = 0.3, 3.5, 0.001
 # After the load, the machines are left alone for so long before the next series starts its hosts.
 CALM_S = 1
 # A machine's processes do not all stop at the moment of its last heartbeat.
