@@ -265,6 +265,40 @@ def with_a_list(story, others, step, abort=None, *answer):
     story.run(13, 9000, 9010, [(step, 9001, *answer)], abort)
 
 
+def conflicts_blame_each_other(story):
+    early_conflict(story)
+    story.history[-2].update(reason="conflict", detail=story.history[-1]["detail"])
+
+
+def sight_of_an_old_abort(story):
+    early_conflict(story, begin=9000)
+    story.history.append({"shown_to": "14.0", "sights": [(A, saw("13.0", -3))]})
+
+
+def slow_plan(story):
+    plan(story, 13, 5000, 14_000, [(add(A, 2), 5000, 14_000, "3.0", -4)])
+
+
+def plan_past_its_deadline(story):
+    story.run(13, 4900, 8000, [(add(A, 1), 4901, 4902, "3.0", -4)])
+    plan(story, 14, 5000, 8010, [(add(A, 1), 5000, 8010, "13.0", -3)])
+    story.trace[-1]["timeout_ms"] = 100
+
+
+def handler_sees_half_a_blind_plan(story):
+    blind_plan(story)
+    story.history[-2]["ops"].append(add(B, 2) | {"sent_us": 5000 * MS})
+    ends_as(story, B, "13.0", 7)
+    story.run(14, 5000, 5030, [(read(A), 5001)], {"reason": "failure"})
+    story.history.append({"shown_to": "14.0", "sights": [(A, saw("13.0", -2)), (B, saw("1.0", 5))]})
+
+
+def failure_beside_a_move_of_its_guardians_service(story):
+    story.run(13, 9000, 9010, [(read((2, 0, "z")), 9001)], {"reason": "failure"})
+    story.history[-1]["from"] = 2
+    story.history.append({"fault": "move", "at_us": 8 * SECOND, "for_us": MS, "hosts": [0, 1]})
+
+
 LISTED, REFUSED = (1, 3, "l"), {"reason": "vetoed", "detail": "root of host 0 may not call it"}
 EVENTS = (13, 0, "a"), (13, 1, "b"), (14, 0, "c"), (14, 1, "d")
 
@@ -403,6 +437,13 @@ DOCTORINGS = [
     ("rights_are_kept", lambda story: with_a_list(story, "none", read(LISTED), REFUSED, 9002, None, 0)),
     ("nobody_is_refused_wrongly", lambda story: with_a_list(story, "read", read(LISTED), REFUSED)),
     ("nobody_is_refused_wrongly", lambda story: with_a_list(story, "none", read(B, add(LISTED, 1)), REFUSED)),
+    ("nobody_yields", conflicts_blame_each_other),
+    ("no_handler_sees_a_mix", sight_of_an_old_abort),
+    ("no_handler_sees_a_mix", handler_sees_half_a_blind_plan),
+    ("decided_in_5_s", lambda story: (slow_plan(story), story.run(14, 6000, 14_010, [(read(A), 6001, 14_001, "13.0", -2)]))),
+    ("decided_in_5_s", lambda story: (slow_plan(story), beside(story, "kill", [2], at_s=4.5))),
+    ("deadlines_are_kept", plan_past_its_deadline),
+    ("no_false_alarm", failure_beside_a_move_of_its_guardians_service),
     ("enough_happened", lambda story: story.history[0].update(needs={"deadlocks": 2})),
 ]
 
@@ -464,9 +505,12 @@ class Rules(unittest.TestCase):
             self.assertEqual("no_false_alarm" not in story.broken_rules(), is_excused)
 
     def test_the_needless_veto_of_a_late_call_is_reported_as_its_known_issue(self):
-        for steps, is_known in (([read(B, add(A, 1)), at_once([read(P), read(R, read(A))])], True), ([read(B, add(A, 1)), read(R, read(A))], False)):
+        first, later = read(B, add(A, 1)), at_once([read(P), read(R, read(A))])
+        others = [first, read(R, read(A))], [at_once([read(Q), first]), later], [first, read(R, read(A), at_once([read(P), read(Q)]))]
+        for steps, times, is_known in (([first, later], 3, True), ([first, later], 4, False), *((each, 1, False) for each in others)):
             story = Story()
-            story.run(13, 9000, 9010, [], {"reason": "vetoed", "detail": 'two parallel calls both lead to "a"'}, steps=steps)
+            for id in range(13, 13 + times):
+                story.run(id, 9000, 9010, [], {"reason": "vetoed", "detail": 'two parallel calls both lead to "a"'}, steps=steps)
             self.assertIn("no_false_alarm", story.broken_rules())
             self.assertEqual("no_false_alarm" not in new_findings(story), is_known)
 

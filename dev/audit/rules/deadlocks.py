@@ -230,6 +230,10 @@ def deadlines_are_kept(record):
         surely_begun = min((op.get("done_us", inf) for op in attempt["ops"]), default=inf)
         if committed(attempt) and asked(attempt) > surely_begun + allowed + 100 * MS:
             yield f"{name(attempt)} asked to commit long after its deadline, and did"
+        if committed(attempt) and attempt.get("plan"):
+            writers = (record.by_name.get(op["saw"]["writer"], attempt) for op in attempt["ops"] if "saw" in op)
+            if any(attempt["admitted_us"] + allowed + 100 * MS < asked(each) < inf for each in writers):
+                yield f"{name(attempt)} got a lock long after its deadline, and committed"
         asleep = sum(step.get("us", 0) for step in every_step(plan["steps"]))
         # A plan may have asked to commit just before its deadline. `decided_in_5_s` times the rest.
         if asked(attempt) == inf and took > allowed + asleep + 2 * SECOND:

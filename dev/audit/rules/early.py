@@ -6,10 +6,13 @@ from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any
 
-from record import cell, committed, name, told
+from record import SECOND, cell, committed, name, told
 
 Line = dict[str, Any]
 Address = tuple[int, int, str]
+
+# An owner that has lost its birth host knows of the abort first. That host notices within this.
+UNHEARD_MAX = 2 * SECOND
 
 
 @lru_cache(maxsize=1)
@@ -42,20 +45,36 @@ def may_take_early(record: Any, taker: str, address: Address, writer: str) -> bo
         record.header["services"][address[1]].get("early_locks")
         and one.get("plan")
         and other.get("plan")
+        and began(one) <= told(other) + record.skew + UNHEARD_MAX
         and ("txn" not in other or record.birth(one) == record.birth(other))
         and any(op["op"] == "add" and cell(op) == address for op in other["ops"])
     )
 
 
+def says_it_followed(attempt: Line) -> bool:
+    return attempt.get("reason") == "conflict" and "took a lock early" in attempt.get("detail", "")
+
+
+@lru_cache(maxsize=1)
+def followers(record: Any) -> set[str]:
+    """Those that say so, and have a chain back to a plan that ended for another reason."""
+    found = set[str]()
+
+    def has_cause(attempt: Line) -> bool:
+        ended = (it for it in rivals(record, attempt) if not committed(it))
+        causes = (name(it) for it in ended if name(it) in found or not says_it_followed(it))
+        cells = {cell(op) for op in attempt["ops"]}
+        return any(may_take_early(record, name(attempt), at, it) for it in causes for at in cells)
+
+    left = sorted(filter(says_it_followed, record.attempts), key=began)
+    while left:
+        for attempt in filter(has_cause, left):
+            found.add(name(attempt))
+        if len(rest := [it for it in left if name(it) not in found]) == len(left):
+            break
+        left = rest
+    return found
+
+
 def followed_an_abort(record: Any, attempt: Line) -> bool:
-    """Whether it says that it took a lock early from a plan that aborted, and there was one."""
-    return (
-        attempt.get("reason") == "conflict"
-        and "took a lock early" in attempt.get("detail", "")
-        and any(
-            may_take_early(record, name(attempt), cell(op), name(other))
-            for other in rivals(record, attempt)
-            if not committed(other)
-            for op in attempt["ops"]
-        )
-    )
+    return says_it_followed(attempt) and name(attempt) in followers(record)

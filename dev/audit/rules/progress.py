@@ -2,11 +2,13 @@
 
 import re
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import combinations
 from math import inf
 
 from record import SECOND, Record, asked, cell, committed, ends, every_step, gaps, name, parts, sidelined, told
 
+from .cells import cells_of
 from .early import followed_an_abort, rivals
 from .rights import is_rightly_refused
 
@@ -32,14 +34,36 @@ def nobody_to_ask(record, attempt):
             yield fault["at_us"], ends(fault)
 
 
+@lru_cache(maxsize=1)
+def cells_by_address(record: Record) -> dict:
+    return {each.address: each for each in cells_of(record)}
+
+
+def later_versions(record: Record, plan: dict) -> set[tuple]:
+    """The plan's own writes, and those that followed them while it ran."""
+    found = [(cell(op), name(plan)) for op in plan["ops"] if op["op"] == "add" and cell(op) in cells_by_address(record)]
+    for address, writer in found:
+        following = cells_by_address(record)[address].successors.get(writer, ())
+        found += [(address, each.who) for each in following if each.sent <= plan["end_us"] and len(found) < len(record.attempts)]
+    return set(found)
+
+
+def may_be_ahead(rival: dict, plan: dict, later: set[tuple]) -> bool:
+    if any((cell(op), op["saw"]["writer"]) in later for op in rival["ops"] if "saw" in op) and committed(rival):
+        return False
+    return any(cell(one) == cell(other) and "add" in (one["op"], other["op"]) for one in rival["ops"] for other in plan["ops"])
+
+
 def last_reply(record: Record, plan: dict) -> float:
     """A plan's time counts from its last reply, which no owner sees. This is the latest that can have been.
 
-    Its calls can wait only for a rival or a fault, and not beyond its deadline or the loss of its owner.
+    Its calls can wait only for a rival, a fault on its hosts or their majorities, and not beyond its deadline or the loss of its owner.
     """
     start, end = plan.get("admitted_us", plan["end_us"]), plan["end_us"]
-    hosts = set().union(*({host} | record.group(host, start, end) for host in record.hosts_of(plan)))
-    hindrances = [*map(told, rivals(record, plan)), *map(ends, record.faults_on(hosts, start, end))]
+    hosts, later = record.hosts_of(plan), later_versions(record, plan)
+    ahead = (each for each in rivals(record, plan) if may_be_ahead(each, plan, later))
+    stalls = (high for host in hosts for low, high in record.without_majority(host, start, end) if low <= end)
+    hindrances = [*map(told, ahead), *map(ends, record.faults_on(hosts, start, end)), *stalls]
     deadline = start + record.plans[plan["id"]].get("timeout_ms", 10_000) * 1000 if record.plans else inf
     return min(max([start, *hindrances]) + sum(op.get("sleep_us", 0) for op in plan["ops"]), deadline, end)
 
@@ -172,9 +196,9 @@ def provoked_it(record, attempt):
 
 
 def joined_late(record: Record, attempt: dict) -> bool:
-    """Whether a veto names a key that one step has used, and that a parallel call of a later step used again. This excuses nothing."""
+    """Whether a veto names a key that a lone call has used, and then a call of a fan-out. This excuses nothing."""
     steps = record.plans.get(attempt["id"], {}).get("steps", [])
-    pairs = ({"op": "all", "steps": [one, later]} for one, later in combinations(steps, 2) if any(it["op"] == "all" for it in every_step([later])))
+    pairs = ({"op": "all", "steps": [one, later]} for one, later in combinations(steps, 2) if "key" in one and later["op"] == "all")
     return attempt.get("reason") == "vetoed" and any(f'both lead to "{key}"' in attempt.get("detail", "") for key in contested_keys(pairs))
 
 
@@ -189,21 +213,24 @@ def hosts_of_writers(record: Record, attempt: dict) -> set[int]:
 
 def no_false_alarm(record):
     """To blame a host needs a fault or a change, now or in the last 5 s, on one of the attempt's hosts or a majority of theirs."""
+    known_left = max(3, len(record.tries) // 1000)  # The known issue is ten times as rare.
     for attempt in record.attempts:
         if blames_a_host(record, attempt) and not provoked_it(record, attempt):
             hosts, start, end = record.hosts_of(attempt), attempt["begin_us"] - DECIDED_WITHIN, attempt["end_us"]
             groups = [record.group(host, start, end) for host in hosts]
             # A host that has just come back is not yet part of a majority.
-            shaken = {host for fault in record.faults_on(hosts.union(*groups), start, end) for host in fault["hosts"]}
+            faults = record.faults_on(hosts.union(*groups), start, end)
+            shaken = {host for fault in faults if fault["fault"] != "move" for host in fault["hosts"]}
             stalls = (span for host in hosts for span in record.without_majority(host, start, end))
             if not (
-                hosts & shaken
+                any(hosts.intersection(fault["hosts"]) for fault in faults)
                 or any(len(group & shaken) > 1 for group in groups)
                 or any(record.was_changed(host, start, end) for host in hosts)
                 or any(low <= end and start <= high for low, high in stalls)
                 or record.faults_on(hosts_of_writers(record, attempt), start, end)
             ):
-                known = "after a call that had returned, " if joined_late(record, attempt) else ""
+                known = "after a call that had returned, " if known_left and joined_late(record, attempt) else ""
+                known_left -= bool(known)
                 yield f"{known}{name(attempt)} at {end}: {attempt.get('reason', 'unknown')}: {attempt.get('detail')}"
 
 

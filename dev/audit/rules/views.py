@@ -12,7 +12,7 @@ from math import inf
 
 from record import asked, cell, committed, ends, every_step, name, told
 
-from .cells import cells_of, conflicts, is_one_story
+from .cells import blind_writes, cells_of, conflicts, is_one_story
 from .early import may_take_early
 
 
@@ -128,6 +128,10 @@ def no_handler_sees_a_mix(record):
             writers.add((cell(op), name(attempt)))
             if "saw" in op and (op["saw"]["writer"] or record.header["services"][op["service"]]["state"] == "recoverable"):
                 successors[cell(op), op["saw"]["writer"]].add(name(attempt))
+    for each in (each for each in cells_of(record) if not each.has_lives):
+        for who, version in each.versions.items():
+            if blind_writes(record.by_name[who]):
+                successors[each.address, version.writer].add(who)
     for line in record.shown:
         who, view = line["shown_to"], [(tuple(address), saw["writer"]) for address, saw in line["sights"]]
         ops = record.by_name[who]["ops"]
