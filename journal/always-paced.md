@@ -48,6 +48,8 @@ To stand for a tunnel, it spins for 30 µs at each read and write of a link. Eve
 
 It loses on calm machines with CPU to spare, and wins where some are near their limit. It also lengthens the hold of each lock, so it is not for hot keys. No host can tell which case it is in before the queue has formed.
 
+An independent check ran `chaos` with the setting on all of 8 hosts and on five of them, each with and without `machines_are_never_rolled_back`, and once on 54 hosts. All five histories passed.
+
 ## Tried, and not kept
 - **A caller whose links are paced asks its callees to prove first.** The words and their acknowledgements are about a third of a slow host's packets, so we believed in this most. It helped in one simulated case of two.
   With real processes, p99 was 76, 74 and 78 ms against 79, 76 and 75, and the rule hardly ever applied. A host that is slow from its start learns a slow base, and its gauge sees no queue.

@@ -45,6 +45,9 @@ The price of change 1: a try that would have waited for a host that reopens soon
 
 On real processes, 54 hosts at 300 a second had a pause, a cut and a kill, once with the defaults and once with `machines_are_never_rolled_back`. All committed, and both histories passed. Other work shared their four cores, so the times say nothing.
 
+An independent check found no fault. 50 hosts, half of them on 0.3.0, upgraded under faults and committed all 4,412 transactions. Two runs of `chaos` on 50 and 54 hosts passed, and so did 160 seeds of `sim --hosts 50`.
+With two of 50 hosts closed for 10 s, refused calls fell from 990 to 71. Standbys took over, and the hosts were called again, as soon as before. But 18 of 2,572 transactions spent all their retries, against 5. That is one run of each.
+
 ## What failed
 - **More patience with a ward that still writes.** Guardians gave it up to 1.5 s to answer a probe. With changes 1 and 2, two runs with swamped hosts were the same to the digit. A host that is far behind has long turns, and is silent in them. [The patch](news-storms-busy-wards.patch) is not applied.
 - **Shunning a host from the news of its deposition,** before it is quiet, saved a tenth of the remaining deaths in one case and none in another.
