@@ -35,6 +35,13 @@ What is left of the tail is retries: a call over such a link is sometimes given 
 The price: the slow host's owners now hold locks again, for as long as their link needs. In that fleet of twelve, the p99 of those that never touch it went from 173 to 194 ms with the setting, and from 262 to 309 without.
 The tests of full networks and rushes pass as they were. **It has not run on real machines.**
 
+An independent check ran six hosts as processes, in single runs, and every history passed. Behind such a link of up to 100 ms each way, that host's p50 fell from 15 s to 0.4 s, and its p99 from 38 s to 2.3 s.
+With a network that was full for all, nobody was excused. Two new hosts among four of 0.3.0 were, for 10 and 12 epochs: the longest queue was 364 ms against 166, and decisions stayed in time.
+With hotter keys, two kills and a pause, the slow host's p99 fell from 61 s to 20 and 26, and that of the others rose from 22 s to 23 and 28.
+
+Without the rule, `slow_links.rs` fails, with 115 of that host's 206 not committed. But it was narrowed after a real failure: it judges only what is due while [callers remain](bugs/slow-link-needs-callers.md).
+And it leaves retries out of the wait to begin, rightly, since their pauses alone gave 575 ms with the rule and without. With seed 2 and the defaults, all that it judges commit, but only 78 of 216 need no retry.
+
 ## Hot keys are another matter
 We guessed that the standard mix collapsed because waiting transactions filled the window. The machines' counters say no: it delayed 4,761 requests, against 228,348 that were refused and 691,318 retries that paused.
 Those were retries in the lines of locks, and the jam was in the locks.
