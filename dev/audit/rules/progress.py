@@ -213,7 +213,7 @@ def hosts_of_writers(record: Record, attempt: dict) -> set[int]:
 
 def no_false_alarm(record):
     """To blame a host needs a fault or a change, now or in the last 5 s, on one of the attempt's hosts or a majority of theirs."""
-    known_left = max(3, len(record.tries) // 1000)  # The known issue is ten times as rare.
+    met, met_max = set(), max(3, len(record.tries) // 1000)  # Transactions. The known issue is ten times as rare.
     for attempt in record.attempts:
         if blames_a_host(record, attempt) and not provoked_it(record, attempt):
             hosts, start, end = record.hosts_of(attempt), attempt["begin_us"] - DECIDED_WITHIN, attempt["end_us"]
@@ -229,8 +229,9 @@ def no_false_alarm(record):
                 or any(low <= end and start <= high for low, high in stalls)
                 or record.faults_on(hosts_of_writers(record, attempt), start, end)
             ):
-                known = "after a call that had returned, " if known_left and joined_late(record, attempt) else ""
-                known_left -= bool(known)
+                if is_known := joined_late(record, attempt):
+                    met.add(attempt["id"])
+                known = "after a call that had returned, " if is_known and len(met) <= met_max else ""
                 yield f"{known}{name(attempt)} at {end}: {attempt.get('reason', 'unknown')}: {attempt.get('detail')}"
 
 
