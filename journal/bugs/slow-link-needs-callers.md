@@ -14,4 +14,4 @@ It knows [that the delay is its own](../slow-links.md) only from the calls of ot
 
 ## Tests
 `a_host_with_a_slow_link_serves_its_owners_after_a_stall_although_nobody_calls_it_any_more`, which is expected to fail.
-To see it in a fleet, give `dev/sim/tests/slow_links.rs` a load of 4 s, a slow disk for 5 s and a drain of 5 s.
+So is `it_serves_their_retries_after_the_load_has_ended_too`, which has the workload that found it in a fleet. That has never passed.

@@ -9,9 +9,20 @@ const SLOW: u16 = 4;
 
 #[test]
 fn a_host_whose_own_link_and_disk_are_slow_keeps_serving_its_owners() {
+    serves_the_first_four_seconds(7.0, "7s", Duration::from_secs(2));
+}
+
+// Known issue: journal/bugs/slow-link-needs-callers.md
+#[test]
+#[should_panic(expected = "some never commit")]
+fn it_serves_their_retries_after_the_load_has_ended_too() {
+    serves_the_first_four_seconds(4.0, "5s", Duration::from_secs(5));
+}
+
+fn serves_the_first_four_seconds(load_s: f64, slow_disk: &str, drain: Duration) {
     let ms = Duration::from_millis;
-    let faults = vec![format!("slow_disk@0s+7s:{SLOW}/12ms").parse().unwrap()];
-    let workload = Workload { hottest_rate: 2.0, faults, ..Workload::new(8, 3, 600.0, 7.0, 1) };
+    let faults = vec![format!("slow_disk@0s+{slow_disk}:{SLOW}/12ms").parse().unwrap()];
+    let workload = Workload { hottest_rate: 2.0, faults, ..Workload::new(8, 3, 600.0, load_s, 1) };
     let trace: Trace = workload.trace().collect();
     let link = SlowLink { host: SLOW.into(), peak: ms(100), period: ms(1300) };
     for never_rolled_back in [false, true] {
@@ -25,12 +36,14 @@ fn a_host_whose_own_link_and_disk_are_slow_keeps_serving_its_owners() {
             cpu: Duration::ZERO,
             slow_cpu: Duration::ZERO,
             overheads: None,
-            drain: ms(2000),
+            drain,
         };
         let (stories, counters) = play_with_slow_links(&trace, conditions, &[link], 1);
-        // The load goes on after these: see journal/bugs/slow-link-needs-callers.md.
         let due = trace.transactions.iter().zip(&stories).filter(|it| it.0.at_us < 4_000_000);
-        assert!(due.clone().all(|it| matches!(it.1.end, Some((_, Ending::Done)))));
+        assert!(
+            due.clone().all(|it| matches!(it.1.end, Some((_, Ending::Done)))),
+            "some never commit"
+        );
         let own = due.filter(|it| it.0.from == SLOW);
         // A retry also pauses by design, so only those count that needed none.
         let firsts = own.filter(|it| it.1.aborts.is_empty());
