@@ -240,6 +240,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [The tests that changed for 0.4.0](changed-tests-0.4.0.md) | Is each fault still played as strictly? | Nearly. One judge of the simulator is looser, and a few changes had no second reader |
 | [The tests that changed with the cheaper commit](changed-tests-cheaper-commit.md) | Is each fault still played as strictly? | Second readers found six weaker changes, and restored them. The checker proves less of plans |
 | [The tests that changed with early locks](changed-tests-early-locks.md) | Is each fault still played as strictly? | Two judges changed after a failure, and two for new rules. Two changes had no second reader |
+| [The tests that changed with the last check](changed-tests-last-check.md) | Is each fault still played as strictly? | Two changes after a failure are less strict, and their bugs are open. A second reader closed ten gaps in the audit, and one stays |
 | [The check after early locks](check-after-early-locks.md) | Do the promises hold under faults with the new features? | No wrong answer in twelve histories. The audit cannot judge plans, and four of its scenarios failed on the crowded machine |
 | [Benchmarks before rollbacks](benchmarks-before-rollbacks.md) | How fast was the commit that did not survive a rollback? | Every run, on one machine and on 100, and against PostgreSQL |
 | [The benchmarks of 0.2.0](benchmarks-of-0.2.0.md) | What did surviving a rollback cost? | Half of the commits per core, and jams on any noise |
