@@ -23,7 +23,7 @@ All belong to [slow links](slow-links.md). Without the fix, the simulator's test
 | --- | --- | --- |
 | Only tries that needed no retry count for the wait to begin, **after a failure** | A retry pauses by design | Sound. The old measure was the same with the fix and without |
 | The link is slower, 100 ms for 70, **after a failure** | One mode never reached the new rule | Sound, and harder |
-| The load lasts 7 s for 4, and only the first 4 are judged, **after a failure** | Four retries were held back once nobody called their host | **Not as strict, and against our rule on fault tests.** The failure is real, and was reproduced. [The bug](bugs/slow-link-needs-callers.md) has an expected failure, but the system is not fixed |
+| The load lasts 7 s for 4, and only the first 4 are judged, **after a failure** | Four retries were held back once nobody called their host | **Not as strict, and against our rule on fault tests.** The failure is real, and was reproduced. So the first workload is back beside it, as an expected failure of [that bug](bugs/slow-link-needs-callers.md). The system is not fixed |
 | The round trips of `a_jam_holds_nobody_back_…` rise evenly, not in steps | Not recorded | The assertions are the same. The old form was not run |
 
 The simulator's test is close to one of its guards: with seed 2, only 78 tries need no retry, and it asks for over 100. A change in the order of messages could fail it.
