@@ -49,7 +49,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Early locks](early-locks.md) | May a store pass a hot lock on as its handler returns? | Yes, with standbys too: under fourteen rules, one of which our first draft lacked |
 | [On many machines](one-force-on-vms.md) | Does the commit with one force carry the target? | No. Packets queue, and hot keys are past their limit. Fewer packets helped |
 | [Four hundred hosts](four-hundred-hosts.md) | Do 400 machines carry the target, and where does their time go? | Only with cool keys, and until one stalls: news of its dead transactions then swamps all |
-| [Four hundred hosts again](four-hundred-hosts-again.md) | Do they carry it after the cures for news, stragglers and stuck holders? | Not run yet |
+| [Four hundred hosts again](four-hundred-hosts-again.md) | Do they carry it after the cures for news, stragglers and stuck holders? | With cool keys, for two minutes, at a p99 of 1.6 s. Starved machines set it, and the standard mix does not hold |
 | [Fences through relays](fence-relays.md) | How do 1,000 hosts fence at each other after a power loss? | Through one relay each, with about 2√n links for a host |
 | [Starting a wide fleet](wide-starts.md) | What does a start cost that grows with the fleet? | Links to strangers. The roll call now takes the relays, and guardians answer for a dead host |
 | [A model of that commit](commit-model.md) | Does it hold under rollbacks and losses of memory? | After the holes of two drafts were mended. Some rules could go |

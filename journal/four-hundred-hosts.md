@@ -1,7 +1,7 @@
 # Four hundred hosts, on a machine each
 
 **The target is missed.** With cool keys, 400 machines carry 60,000 a second until one of them stalls. Then the whole fleet can jam. With the standard mix it jams in two seconds.
-No history has a wrong answer. One jam broke the promise to decide in 5 s.
+No history has a wrong answer. One jam broke the promise to decide in 5 s. [A second try](four-hundred-hosts-again.md) followed.
 
 ## The questions
 One machine cannot say what a round trip, a tunnel and a hypervisor cost, and twelve cannot say what 400 do to each other.

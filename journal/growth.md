@@ -51,7 +51,7 @@ One host of 400 was given an address of its own, and so linked to all others. It
 [The fence](fence-relays.md#what-it-gained) was not counted again. Its messages grow at least with the square root of the fleet.
 
 ## Soaks
-**No run has lasted an hour.** Both have 40 hosts, and fold the standard mix's keys into a fixed set.
+All three have 40 hosts, and fold the standard mix's keys into a fixed set.
 
 | 6 services, 3,000 a second, writes of 100 bytes, on 32 idle cores | 15 s | 60 s | 120 s | 180 s | 240 s | 285 s |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -63,6 +63,21 @@ All 902,106 transactions committed, and the history passed. Logs are level from 
 
 The other had 30 services and 150 a second. In 33 minutes the median daemon went from 5.5 to 11 MB, and its log from 20 to 48 MB. No store had yet written the 256 KiB at which it is asked for a checkpoint, so both had to grow.
 Other work then took its cores, its owners fell 90,000 transactions behind, and we ended it after 48 minutes, unchecked. Memory was 13 MB by then.
+
+### An hour
+A development build of `fdd6a935` on four shared cores, with 3 services, 150 a second, writes of 200 bytes and 24,000 cells. **Memory, descriptors and logs are level in the second half.**
+
+| minute | 1 | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a daemon's memory of its own: median, MB | 6.9 | 10.4 | 15.8 | 16.2 | 16.6 | 16.7 | 16.7 |
+| the largest | 7.8 | 11.5 | 19.2 | 19.7 | 20.6 | 21.8 | 21.3 |
+| its descriptors: median | 58 | 58 | 59 | 58 | 58 | 58 | 58 |
+| a log: median, MB | 25 | 34 | 38 | 34 | 38 | 34 | 34 |
+
+In the second half the median moved between 16.0 and 16.8 MB, so a leak of under 1 MB an hour would not show. No log passed 42 MB, and no daemon 61 descriptors.
+
+Builds, and for some minutes another cluster, took its cores from minute 7 to 24, at load averages of up to 290, although we raised its priority in minute 12. Memory made its last step then, and kept it. 518,526 transactions committed, and about 4% used up their tries.
+**The history has no wrong answer, but it failed the check:** 248 decisions and 104 stranded locks [took over 5 s](bugs/starved-host-is-deposed-again-and-again.md). The decisions all fell into half a minute, at the worst of that load.
 
 ## What we guessed wrong
 We read [the news](../docs/commit.md#news), expected a fault to kill some hundred transactions, and so counted no run with faults at 400 hosts.

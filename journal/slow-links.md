@@ -33,7 +33,7 @@ With twelve hosts at 1,800 a second, 330 of that host's 503 had not committed a 
 What is left of the tail is retries: a call over such a link is sometimes given up, and its retry pauses for up to a second.
 
 The price: the slow host's owners now hold locks again, for as long as their link needs. In that fleet of twelve, the p99 of those that never touch it went from 173 to 194 ms with the setting, and from 262 to 309 without.
-The tests of full networks and rushes pass as they were. **It has not run on real machines.**
+The tests of full networks and rushes pass as they were. On real machines it has run only [with all other changes](four-hundred-hosts-again.md).
 
 An independent check ran six hosts as processes, in single runs, and every history passed. Behind such a link of up to 100 ms each way, that host's p50 fell from 15 s to 0.4 s, and its p99 from 38 s to 2.3 s.
 With a network that was full for all, nobody was excused. Two new hosts among four of 0.3.0 were, for 10 and 12 epochs: the longest queue was 364 ms against 166, and decisions stayed in time.

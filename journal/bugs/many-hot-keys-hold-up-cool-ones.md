@@ -16,6 +16,7 @@ Transactions that used only cool keys had a p50 of over 200 ms, and over 1% of t
 It is only partly known. A transaction that waits for one hot key holds others, so one slow lock fills the queues of the next. The typical commit waited 0.9 s for locks, and 0.3 s to begin.
 The admission window had no part in it: [those who waited to begin were retries in the lines of locks](../slow-links.md#hot-keys-are-another-matter).
 Since [the rule for stuck holders](../stuck-holders.md), 100 simulated hosts keep their rate. Cool keys still wait for holders who wait for hot ones.
+In [a second try on 400 machines](../four-hundred-hosts-again.md#3-hot-keys-on-slow-machines), 82% committed with that setting, and cool keys had a p50 of 34 ms and a p99 of 6.3 s. The defaults still jammed.
 
 ## Tests
 `past_the_limit_of_many_hot_keys_the_cool_ones_keep_twice_their_p99`, which is expected to fail. It folds that mix onto twelve simulated hosts, and has long round trips in place of slow machines.

@@ -14,6 +14,7 @@ A transaction that gives a call up is declared dead, and every host passes that 
 ## The fix
 Only new deaths are sent and logged, and a wide fleet stops calling a host as soon as it is known to be deposed. [The journal](../stragglers.md#news) has the figures.
 Later we found that most deaths came from calls that a closed host refused. [Such a host is now pinged and not called](../news-storms.md), and news travels packed. Each death still crosses every link once.
+On 400 machines the fleet then outlasted 44 and 63 depositions in two minutes. With the defaults and more faults, [it can still jam](deaths-still-swamp-a-wide-fleet.md).
 
 ## Tests
 `a_death_is_sent_without_the_earlier_ones`, `a_host_that_stays_closed_makes_few_deaths_and_those_travel_packed` and `a_wide_fleet_soon_stops_calling_a_deposed_host_and_so_makes_little_news`.
