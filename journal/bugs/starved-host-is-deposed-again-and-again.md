@@ -27,3 +27,4 @@ The checker cannot tell a host that stands still from a lock that is held, so so
 
 ## Tests
 None. `sim-load` [shows the repeated depositions](../stragglers.md#not-reached), but not the late decisions.
+A first try at a test, with four hosts of 8 or 16 at 600 to 800 µs a message for 12 s, had no more depositions than slow hosts.
