@@ -242,6 +242,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [The tests that changed with early locks](changed-tests-early-locks.md) | Is each fault still played as strictly? | Two judges changed after a failure, and two for new rules. Two changes had no second reader |
 | [The tests that changed with the last check](changed-tests-last-check.md) | Is each fault still played as strictly? | Two changes after a failure are less strict, and their bugs are open. A second reader closed ten gaps in the audit, and one stays |
 | [The check after early locks](check-after-early-locks.md) | Do the promises hold under faults with the new features? | No wrong answer in twelve histories. The audit cannot judge plans, and four of its scenarios failed on the crowded machine |
+| [The final check of 0.4.0](final-check-0.4.0.md) | Do the promises hold on the last code, and does 0.3.0 upgrade to it? | No loss or wrong answer within the bounds, and the upgrades pass. Eleven of 269 scenarios fail unexpectedly |
 | [Benchmarks before rollbacks](benchmarks-before-rollbacks.md) | How fast was the commit that did not survive a rollback? | Every run, on one machine and on 100, and against PostgreSQL |
 | [The benchmarks of 0.2.0](benchmarks-of-0.2.0.md) | What did surviving a rollback cost? | Half of the commits per core, and jams on any noise |
 | [The peer](peer.md) | Is our PostgreSQL a fair rival? | We settled each doubt in its favour |
