@@ -7,6 +7,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 
 | id | what was wrong | state |
 | --- | --- | --- |
+|  | [Beside a rolled-back host a cycle stood for 3.6 s, two restarts delayed decisions to 5.6 s, and two tries were refused with no fault](audit-failures-on-a-loaded-machine.md) | open |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
 |  | [Calls that are made in turn are vetoed as parallel if a third is outstanding meanwhile](calls-in-turn-beside-a-slow-one-are-vetoed.md) | open |
@@ -43,6 +44,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
+|  | [An owner that only read can hear `committed`, and then `failure` after its machine is rolled back](rolled-back-reader-hears-two-answers.md) | open |
 |  | [A host with a slow link holds its owners back if no other host calls it](slow-link-needs-callers.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
