@@ -55,6 +55,12 @@ The steps that they needed were the proxy's login option, `with joined(..)`, the
 Two still show their bug, since they do what the changelog says to stop: Django's hook runs for an abort after a bare `amalgam_join`, and a retry repeats a write on a connection that did not log in to join.
 Seven others failed on `fdd6a935` at a load of over 100, by time or by a failed try, and pass on the final build.
 
+## The seeds
+Twelve mixes played 94,500 fresh seeds from 931000000 on, in the same build. Five failed: four with [a needless abort](bugs/fresh-seeds-abort-needlessly.md), and one that [did not come to rest](bugs/fresh-seed-never-rests.md). None showed a loss or a wrong value.
+
+## The planted bugs
+283 of the 284 that have a test were caught, and three more have none. `ack-before-fsync` survived the test that it named, but 20 other tests of the replicas failed with it. It now names one of those, which catches it.
+
 ## What the check changed
 - The audit now judges plans, early locks, remote owners, snapshots and lists of callers, in 16 new scenarios. A second reader found eleven doctored histories that the new rules passed, and ten now fail.
   **It still misses a mix that shows only through two plans in a row that both lost their replies.**

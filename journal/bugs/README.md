@@ -14,6 +14,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A fleet of hundreds can jam under full load when many hosts fail or starve at once](deaths-still-swamp-a-wide-fleet.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
+|  | [After faults and many moves of a service, a host can still hold a force or a scan 14 s later](fresh-seed-never-rests.md) | open |
+|  | [A transaction can abort as `failure` after its guardians have restarted in turn, or just after a cut has healed](fresh-seeds-abort-needlessly.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
 |  | [A log that has met its disk's limit keeps more files at rest than one that never has](idle-log-keeps-the-spares-of-a-shortage.md) | open |

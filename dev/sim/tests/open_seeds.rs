@@ -1,0 +1,29 @@
+//! Fresh seeds that fail. A change in the order of messages may hide a seed's bug, and then it needs a story.
+
+#[track_caller]
+fn passes(seed: u64) {
+    if let Some(violation) = amalgam_sim::run(seed, None, None).violation {
+        panic!("{violation:?}");
+    }
+}
+
+// Known issue: journal/bugs/fresh-seeds-abort-needlessly.md
+#[test]
+#[should_panic(expected = "lost the lead of its group")]
+fn a_host_whose_guardians_restart_in_turn_aborts_nothing() {
+    passes(931016420);
+}
+
+// Known issue: journal/bugs/fresh-seeds-abort-needlessly.md
+#[test]
+#[should_panic(expected = "host 6 cannot be reached")]
+fn a_host_that_was_cut_off_calls_a_sound_one_again() {
+    passes(amalgam_sim::PLANS | 931016331);
+}
+
+// Known issue: journal/bugs/fresh-seed-never-rests.md
+#[test]
+#[should_panic(expected = "holds a force or a scan")]
+fn a_fleet_comes_to_rest_after_many_moves_of_a_service() {
+    passes(amalgam_sim::DEFAULTS | amalgam_sim::FAILOVER | 931015750);
+}
