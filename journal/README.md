@@ -245,4 +245,6 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [The final check of 0.4.0](final-check-0.4.0.md) | Do the promises hold on the last code, and does 0.3.0 upgrade to it? | No loss or wrong answer within the bounds, and the upgrades pass. Eleven of 269 scenarios fail unexpectedly |
 | [Benchmarks before rollbacks](benchmarks-before-rollbacks.md) | How fast was the commit that did not survive a rollback? | Every run, on one machine and on 100, and against PostgreSQL |
 | [The benchmarks of 0.2.0](benchmarks-of-0.2.0.md) | What did surviving a rollback cost? | Half of the commits per core, and jams on any noise |
+| [Benchmarks on the way to 0.4.0](benchmarks-before-0.4.0.md) | How fast were the builds after 0.3.0? | The figures that the manual had then |
+| [The benchmarks of 0.4.0](benchmarks-of-0.4.0.md) | How does the release compare with earlier ones, and with PostgreSQL? | A little cheaper than 0.3.0. Ahead of PostgreSQL with standbys, and behind one without |
 | [The peer](peer.md) | Is our PostgreSQL a fair rival? | We settled each doubt in its favour |
