@@ -23,7 +23,16 @@ In each round, the builds of a row ran one after another, in an order that turne
 Two runs of `15b23f77` had not ended after 45 s, and we stopped them unchecked. So we did with five of its runs at 10,000 to 14,000 a second, after 20 s. Every run that ended passed the checker.
 
 The defaults did worse than [the 34 and 36 ms of an earlier build](benchmarks-before-0.4.0.md#the-main-job), on another machine of the same kind. So did 0.3.0, which had 44 to 46 ms, and `7223469` made a tenth fewer commits per core-second.
-So this machine seems slower, and the defaults need 24 to 30 of its 32 cores. We did not run that earlier build beside these, and so cannot rule out that 0.4.0 has lost something since.
+So this machine seems slower, and the defaults need 24 to 30 of its 32 cores.
+
+To see whether 0.4.0 has lost something since, we then alternated plain builds of `e5233c8f` and of the final code, with seeds 12002 to 12008. **p99 and CPU are the same, but p99.9 was higher in all six calm pairs.** We have not looked for the cause.
+
+| | six runs with under 1% withheld: p99 | their p99.9 | commits per core-second | segments | the seventh: p99; withheld |
+| --- | --- | --- | --- | --- | --- |
+| `e5233c8f` | 62, 53, 54, 58, 47, 35 | 113, 92, 95, 94, 98, 59 | 237 to 241 | 65 to 66 | 921; 3% |
+| final | 63, 58, 69, 54, 40, 29 | 169, 144, 237, 142, 106, 62 | 236 to 240 | 55 to 57 | 3,200; 6% |
+
+So at this rate, a few percent of withheld CPU still jam the defaults.
 
 With `--fault kill@2s+1s:3`, the guided defaults had a p99 of 661, 1,003 and 995, and everything committed. Bystanders had 32, 66 and 47 in their worst second.
 
