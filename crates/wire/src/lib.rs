@@ -92,7 +92,7 @@ pub const VERSION: u32 = 1;
 
 /// The latest version of what daemons send each other and write to their logs, which no client sees.
 /// `CONTRIBUTING.md` says how a release raises it.
-pub const PEER_VERSION: u32 = 12;
+pub const PEER_VERSION: u32 = 13;
 
 /// The earliest version that this build can send and write.
 pub const PEER_VERSION_MIN: u32 = 11;
