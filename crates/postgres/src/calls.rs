@@ -7,13 +7,12 @@
 use std::collections::{BTreeSet, HashMap};
 
 use amalgam::{Caller, Reason};
+use amalgam_sql::{lex, names_in};
 
 use crate::{
     absences::IS_OWN,
-    code::names_in,
     connection::Trouble,
     keys::Keys,
-    lexer::lex,
     lock,
     locking::Locking,
     query::{Done, Query},

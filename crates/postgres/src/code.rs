@@ -6,14 +6,13 @@
 
 use std::collections::BTreeSet;
 
+use amalgam_sql::{Lexeme, lex, names_in, spelled_out, words};
 use tokio_postgres::Row;
 
 use crate::{
     connection::{Connection, Trouble},
     declared::read_by_tree,
-    lexer::{Kind, Lexeme, lex},
     query::Query,
-    sql::words,
 };
 
 /// The parsed code of the tables that the transaction has locked, or with `$1` of all, and what needs no table.
@@ -205,18 +204,11 @@ impl Code {
     }
 }
 
-pub fn names_in(text: &str) -> impl Iterator<Item = String> {
-    let is_name = |it: &Lexeme| {
-        matches!(it.kind, Kind::Word | Kind::QuotedName)
-            && !it.source.as_bytes()[0].is_ascii_digit()
-    };
-    lex(text).filter(is_name).map(|it| it.name().into_owned())
-}
-
 /// Also those in its strings, and in any language, each as it is and in lower case.
 fn words_in(source: &str) -> impl Iterator<Item = String> {
-    let words = source.split(|it: char| !it.is_alphanumeric() && it != '_');
-    BTreeSet::from_iter(words).into_iter().flat_map(|it| [it.to_owned(), it.to_ascii_lowercase()])
+    let source = spelled_out(source);
+    let words = source.split(|it: char| !it.is_alphanumeric() && it != '_').map(str::to_owned);
+    BTreeSet::from_iter(words).into_iter().flat_map(|it| [it.to_ascii_lowercase(), it])
 }
 
 /// The functions and tables that parsed code uses.

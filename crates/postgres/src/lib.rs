@@ -8,7 +8,7 @@
 //! | `sql`, `part`, `effects`, `reach` | run a part's statements, prepare it and finish it |
 //! | `calls`, `numbers` | keep its calls from losing each other's updates, and `lastval` from misleading them |
 //! | `locking`, `unlocked` | lock what a statement reads, in one of the two ways below, or leave it unlocked |
-//! | `lexer`, `parsed`, `shape`, `catalog`, `stamps`, `values`, `keys` | find out which keys a statement names |
+//! | `parsed`, `shape`, `catalog`, `stamps`, `values`, `keys` | find out which keys a statement names |
 //! | `keyed`, `claims`, `absences` | lock those keys, whether or not a row has them |
 //! | `lookups`, `sets`, `joins`, `joined` | lock all rows that have given values in an index, also along a join |
 //! | `upgrades` | have a retry take a writer's lock first |
@@ -42,7 +42,6 @@ mod joins;
 mod kept;
 mod keyed;
 mod keys;
-mod lexer;
 mod loads;
 mod locking;
 mod lookout;

@@ -15,6 +15,7 @@ use std::{
 };
 
 use amalgam::{Caller, Reason};
+use amalgam_sql::{Lexeme, lex, spelled_out};
 use tokio_postgres::error::SqlState;
 
 use crate::{
@@ -24,7 +25,6 @@ use crate::{
     code::Code,
     connection::{Connection, Trouble},
     keyed::Keyed,
-    lexer::{Lexeme, lex},
     lock, outsiders,
     part::Part,
     query::{Done, Prepared, Query},
@@ -373,7 +373,7 @@ impl Locking<'_> {
     }
 
     pub async fn may_move_cursor(&self, query: Query<'_>) -> Result<bool, Trouble> {
-        Ok(!self.connection.query(MAY_MOVE_CURSOR, &[&query.text]).await?.is_empty())
+        Ok(!self.connection.query(MAY_MOVE_CURSOR, &[&spelled_out(query.text)]).await?.is_empty())
     }
 
     /// A guess, which the trial checks. A wrong one costs a second run, so a query that draws numbers gets none.

@@ -7,8 +7,9 @@
 use std::collections::{HashMap, HashSet};
 
 use amalgam::Reason;
+use amalgam_sql::lex;
 
-use crate::{code::Code, connection::Trouble, lexer::lex, lock, locking::Locking, query::Query};
+use crate::{code::Code, connection::Trouble, lock, locking::Locking, query::Query};
 
 /// No sequence has this name.
 const LAST: &str = "";

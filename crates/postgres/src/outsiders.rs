@@ -5,6 +5,7 @@
 //! One that could reach it only by a computed name locks all tables.
 
 use amalgam::Reason;
+use amalgam_sql::spelled_out;
 
 use crate::{
     code::Code,
@@ -57,7 +58,8 @@ pub async fn check(connection: &Connection, query: Query<'_>) -> Result<(), Trou
     // In any other, a setting's name is only data.
     let may_set = query.begins_with(&["do"])
         || ["set_config", "pg_settings"].iter().any(|it| query.mentions(it));
-    let Some(row) = connection.query(CULPRIT, &[&query.text, &may_set]).await?.pop() else {
+    let Some(row) = connection.query(CULPRIT, &[&spelled_out(query.text), &may_set]).await?.pop()
+    else {
         return Ok(());
     };
     let why = format!(

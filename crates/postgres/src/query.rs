@@ -2,6 +2,7 @@
 
 use std::{pin::pin, sync::Arc};
 
+use amalgam_sql::{Lexeme, first_word, lex, spelled_out, words};
 use futures::TryStreamExt;
 use tokio_postgres::{Row, Statement, types::Type};
 
@@ -9,10 +10,8 @@ use crate::{
     calls::Touched,
     code::Code,
     connection::{Connection, Parameters, Trouble},
-    lexer::lex,
     raw::{Answer, RawStatement, Relayed},
     report::Report,
-    sql::{first_word, words},
 };
 
 /// These read no table, and some would not work in a savepoint.
@@ -86,9 +85,9 @@ pub struct Done {
 }
 
 impl Query<'_> {
-    /// Whether its text has this word anywhere, in any case.
+    /// Whether its text has this word anywhere, in any case and any spelling.
     pub fn mentions(self, word: &str) -> bool {
-        self.text.to_ascii_lowercase().contains(word)
+        spelled_out(self.text).to_ascii_lowercase().contains(word)
     }
 
     pub fn begins_with(self, verbs: &[&str]) -> bool {
@@ -134,16 +133,16 @@ impl Query<'_> {
 
     /// Whether it may have a locking clause of one of these kinds, by their first words.
     pub fn locks_for(self, kinds: &[&str]) -> bool {
-        let words = || {
-            self.text
-                .split(|it: char| !it.is_alphanumeric() && it != '_')
-                .filter(|it| !it.is_empty())
+        let has_clause = |text: &str| {
+            words(text).zip(words(text).skip(1)).any(|(it, next)| {
+                it.eq_ignore_ascii_case("for")
+                    && kinds.iter().any(|it| it.eq_ignore_ascii_case(next))
+            })
         };
-        let is_kind = |word: &str| kinds.iter().any(|it| it.eq_ignore_ascii_case(word));
+        // A string may be the body of a `DO` block.
         self.mentions("for")
-            && words()
-                .zip(words().skip(1))
-                .any(|(it, next)| it.eq_ignore_ascii_case("for") && is_kind(next))
+            && (has_clause(self.text)
+                || lex(self.text).filter_map(Lexeme::string).any(|it| has_clause(&it)))
     }
 
     pub fn is_setting(self) -> bool {

@@ -5,10 +5,10 @@ use amalgam::{
     flows::{Rule, Use},
     locks::Mode,
 };
+use amalgam_sql::{Kind, Lexeme, lex};
 
 use crate::{
     connection::Trouble,
-    lexer::{Kind, Lexeme, lex},
     query::{Done, Query},
     reach::Reach,
 };

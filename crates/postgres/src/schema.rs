@@ -7,11 +7,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use amalgam_sql::{lex, names_in};
+
 use crate::{
     claims::Claim,
-    code::{Code, DEFINITIONS, names_in},
+    code::{Code, DEFINITIONS},
     connection::Trouble,
-    lexer::lex,
     locking::Locking,
     part::Part,
     query::Query,

@@ -6,6 +6,7 @@
 use std::ops::ControlFlow;
 
 use amalgam::locks::Mode;
+use amalgam_sql::{Kind, lex};
 use sqlparser::{
     ast::{
         self, AssignmentTarget, BinaryOperator, ConflictTarget, DataType, Expr, FromTable,
@@ -19,10 +20,7 @@ use sqlparser::{
     tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
 };
 
-use crate::{
-    lexer::{self, Kind},
-    values::{Class, Source, Term},
-};
+use crate::values::{Class, Source, Term};
 
 /// Each word or operator may make the parser's tree deeper, and a tree is dropped by recursion.
 const OPERATORS_MAX: usize = 4000;
@@ -458,7 +456,7 @@ fn is_read_alike(text: &str, tokens: &[TokenWithSpan]) -> bool {
         Token::DollarQuotedString(it) => Some(Some(it.value.clone())),
         _ => None,
     });
-    let strings = lexer::lex(text).filter(|it| it.kind == Kind::String).map(|it| {
+    let strings = lex(text).filter(|it| it.kind == Kind::String).map(|it| {
         let is_plain =
             !it.source.starts_with(['e', 'E']) || !it.source.replace(r"\\", "").contains('\\');
         it.string().filter(|_| is_plain)

@@ -7,6 +7,7 @@ use std::{
 };
 
 use amalgam::{Abort, Caller, Error, Reason, Result};
+use amalgam_sql::first_word;
 use tokio_postgres::{Row, types::ToSql};
 
 use crate::{
@@ -185,52 +186,4 @@ impl AsMut<Caller> for Sql {
     fn as_mut(&mut self) -> &mut Caller {
         self
     }
-}
-
-pub(crate) fn first_word(text: &str) -> &str {
-    words(text).next().unwrap_or_default()
-}
-
-/// The words at the start of a statement. It knows nothing of strings.
-pub(crate) fn words(mut text: &str) -> impl Iterator<Item = &str> {
-    std::iter::from_fn(move || {
-        let rest = skip_to_word(text);
-        let word;
-        (word, text) =
-            rest.split_at(rest.find(|it: char| !it.is_ascii_alphabetic()).unwrap_or(rest.len()));
-        (!word.is_empty()).then_some(word)
-    })
-}
-
-/// Skips what PostgreSQL does: spaces, empty statements, and comments, which nest.
-fn skip_to_word(mut text: &str) -> &str {
-    let mut depth = 0;
-    while let Some(next) = text.chars().next() {
-        let skipped = match text.get(..2) {
-            Some("/*") => {
-                depth += 1;
-                2
-            }
-            Some("*/") if depth > 0 => {
-                depth -= 1;
-                2
-            }
-            Some("--") if depth == 0 => text.find(['\n', '\r']).unwrap_or(text.len()),
-            _ if depth == 0 && next.is_ascii_alphabetic() => break,
-            _ => next.len_utf8(),
-        };
-        text = &text[skipped..];
-    }
-    text
-}
-
-#[test]
-fn no_comment_hides_the_first_word() {
-    for text in
-        ["end", " ;\n end;", "-- a /*\rend work", "/* é /* b */ -- */end/**/", "/*/ a */end"]
-    {
-        assert_eq!(first_word(text), "end", "{text}");
-    }
-    assert_eq!(first_word("/* end */ (select 1)"), "select");
-    assert_eq!(first_word("/* end"), "");
 }

@@ -1,11 +1,9 @@
 //! Splits a client's text into statements, and picks out those that the proxy carries out itself.
 
+use amalgam_sql::{Kind, Lexeme, lex, spelled_out};
+
 use super::set_config::SetConfig;
-use crate::{
-    lexer::{Kind, Lexeme, lex},
-    report::Report,
-    sql::words,
-};
+use crate::report::Report;
 
 #[derive(Debug, PartialEq)]
 pub enum Command {
@@ -93,47 +91,16 @@ const SESSION_LOCKS: [&str; 4] = [
     "pg_try_advisory_lock_shared",
 ];
 
-/// At least one, each with its place in bytes. PostgreSQL is sent each in a way that allows only one statement, so none
-/// can hide in another.
-pub fn split(text: &str) -> Vec<(usize, &str)> {
-    if !text.trim_end().trim_end_matches(';').contains(';') {
-        return vec![(0, text)];
-    }
-    let (mut statements, mut start, mut brackets, mut bodies, mut follows_begin) =
-        (Vec::new(), None, 0, 0, false);
-    for lexeme in lex(text) {
-        match lexeme.source {
-            _ if lexeme.kind == Kind::Unfinished => return vec![(0, text)],
-            ";" if brackets <= 0 && bodies == 0 => {
-                statements.extend(start.take().map(|start| (start, &text[start..lexeme.start])));
-                follows_begin = false;
-                continue;
-            }
-            "(" => brackets += 1,
-            ")" => brackets -= 1,
-            _ if follows_begin && lexeme.is("atomic") || bodies > 0 && lexeme.is("case") => {
-                bodies += 1
-            }
-            _ if bodies > 0 && lexeme.is("end") => bodies -= 1,
-            _ => {}
-        }
-        start.get_or_insert(lexeme.start);
-        follows_begin = lexeme.is("begin");
-    }
-    statements.extend(start.map(|start| (start, &text[start..])));
-    if statements.is_empty() { vec![(0, "")] } else { statements }
-}
-
 pub fn unsupported<T>(what: &str) -> Result<T, Report> {
     Err(Report::new("0A000", format!("this proxy does not support {what}")))
 }
 
 impl Command {
     pub fn of(text: &str) -> Result<Self, Report> {
-        let mut opening = words(text).map(str::to_ascii_lowercase);
+        let mut opening = lex(text).filter(|it| it.kind != Kind::Sign).map(Lexeme::name);
         let may_be_ours = opening.next().is_none_or(|verb| VERBS.contains(&&*verb))
-            || opening.next().is_some_and(|it| it == "amalgam");
-        let lower_case = text.to_ascii_lowercase();
+            || opening.next().is_some_and(|it| it.starts_with("amalgam_"));
+        let lower_case = spelled_out(text).to_ascii_lowercase();
         if !may_be_ours
             && !["_advisory_", "set_config", "pg_settings"].iter().any(|it| lower_case.contains(it))
         {
@@ -305,22 +272,6 @@ pub fn operand<'a>(lexemes: &[Lexeme<'a>]) -> Option<Lexeme<'a>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_a_semicolon_between_statements_splits_them() {
-        let statements = [
-            "SELECT 'é;', E'\\';', \"a;\" /* ; */",
-            "DO $a$ BEGIN\r\n PERFORM 1; END $a$ -- ;\n",
-            "CREATE RULE r AS ON INSERT TO t DO (SELECT 1; SELECT 2)",
-            "CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; END",
-            "COMMIT",
-        ];
-        assert_eq!(
-            Vec::from_iter(split(&statements.join(";\n;")).into_iter().map(|it| it.1)),
-            statements
-        );
-        assert_eq!(split("; -- nothing"), [(0, "")]);
-    }
 
     #[test]
     fn a_setting_is_known_by_its_name_in_every_spelling() {

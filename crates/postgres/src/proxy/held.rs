@@ -3,12 +3,14 @@
 
 use std::collections::HashMap;
 
+use amalgam_sql::lex;
+
 use super::{
     client::Client,
     commands::unsupported,
     session::{Binding, Session, Statement},
 };
-use crate::{lexer::lex, raw::Answer, report::Report, shape::quote};
+use crate::{raw::Answer, report::Report, shape::quote};
 
 #[derive(Default)]
 pub struct Held {

@@ -8,6 +8,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use amalgam_sql::{first_word, lex, split};
 use pgwire::messages::{
     PgWireFrontendMessage as Frontend,
     data::{FieldDescription, NoData, ParameterDescription, RowDescription},
@@ -24,13 +25,11 @@ use super::{
     session::{Binding, Session, Statement},
 };
 use crate::{
-    lexer::lex,
     query::Query,
     raw::{Answer, Parameter},
     report::Report,
     shape::quote,
     socket::whole_message,
-    sql::first_word,
 };
 
 /// Nothing for the unnamed one.
@@ -169,7 +168,8 @@ impl<'a> Conversation<'a> {
 
     async fn query(&mut self, text: &str) -> Result<(), Report> {
         self.portals.remove(&None);
-        let texts = commands::split(text);
+        // PostgreSQL is sent each in a way that allows only one statement, so none can hide in another.
+        let texts = split(text);
         let commits = |it: &(usize, &str)| {
             ["commit", "end"].iter().any(|verb| verb.eq_ignore_ascii_case(first_word(it.1)))
         };

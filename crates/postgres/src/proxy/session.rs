@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use amalgam::{Abort, Error, Reason};
+use amalgam_sql::first_word;
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::{
     Message,
@@ -28,7 +29,6 @@ use crate::{
     query::{Action, Done, Query},
     raw::{Answer, Parameter, Relayed},
     report::Report,
-    sql::first_word,
     unjoined,
 };
 

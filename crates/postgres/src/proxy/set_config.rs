@@ -1,15 +1,12 @@
 //! Finds all that may make or read a setting, in a statement and in the code that it can reach.
 
+use amalgam_sql::{Kind, Lexeme, lex};
+
 use super::{
     commands::{Command, operand, setting, unsupported},
     session::{Binding, Statement},
 };
-use crate::{
-    code::Code,
-    lexer::{Kind, Lexeme, lex},
-    raw::Parameter,
-    report::Report,
-};
+use crate::{code::Code, raw::Parameter, report::Report};
 
 /// Without these, a `SELECT` works out all that it lists.
 const CONDITIONS: [&str; 6] = ["from", "where", "having", "limit", "fetch", "intersect"];
