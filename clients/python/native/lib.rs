@@ -2,6 +2,7 @@
 //!
 //! Neither does I/O or has a thread. Python keeps the socket, the event loop and the handlers.
 
+mod ending;
 mod flows;
 mod locks;
 mod records;
@@ -23,6 +24,7 @@ use pyo3::{
 
 import_exception!(amalgam._errors, Conflict);
 import_exception!(amalgam._errors, Disconnected);
+import_exception!(amalgam._errors, Failure);
 import_exception!(amalgam._errors, Overload);
 import_exception!(amalgam._errors, Rejected);
 import_exception!(amalgam._errors, Unrecoverable);
@@ -34,6 +36,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         Hurdle, Wait,
+        ending::{compare_response, expects_digest, new_secret, raise_for_status, rejection_for},
         flows::Sender,
         locks::LockTable,
         snapshot::Opening,
@@ -107,6 +110,7 @@ fn raise(stop: Stop) -> PyErr {
         Stop::Rejected(why) => Rejected::new_err(why),
         Stop::Aborted(abort) => match abort.reason() {
             Reason::Conflict => Conflict::new_err(abort.detail),
+            Reason::Failure => Failure::new_err(abort.detail),
             Reason::Overload => Overload::new_err(abort.detail),
             _ => Vetoed::new_err(abort.detail),
         },

@@ -2,24 +2,28 @@
 """A Django service in one file. Its hooks write to the file `sent`."""
 
 import os
+from contextlib import suppress
 
 from asgiref.sync import sync_to_async
 from django.conf import settings
 from django.core.asgi import get_asgi_application
 from django.core.wsgi import get_wsgi_application
-from django.db import connection, transaction
+from django.db import DatabaseError, connection, transaction
 from django.http import Http404, HttpResponse, HttpResponseRedirect, StreamingHttpResponse
+from django.template import Context, Engine
 from django.urls import path
 from django.utils.deprecation import MiddlewareMixin
+from django.views.decorators.cache import cache_page
 
 from amalgam.django import joined
 
 DATABASE = {"ENGINE": "django.db.backends.postgresql", "NAME": "shop", "USER": "app", "PORT": 6432}
 DATABASE |= {"HOST": os.environ["PROXY"], "ATOMIC_REQUESTS": os.environ["ATOMIC"] == "True"}
 JOIN = [] if "NO_JOIN" in os.environ else ["amalgam.django.Join"]
+CACHE = [f"django.middleware.cache.{it}CacheMiddleware" for it in ["Update", "FetchFrom"]]
 settings.configure(
     DATABASES={"default": DATABASE},
-    MIDDLEWARE=[*JOIN, f"{__name__}.Sorry"],
+    MIDDLEWARE=[*JOIN, f"{__name__}.Sorry", *(CACHE if "CACHE" in os.environ else [])],
     ROOT_URLCONF=__name__,
     ALLOWED_HOSTS=["*"],
     SECRET_KEY="test",
@@ -42,6 +46,16 @@ def run(query):
 
 def bump():
     return run("UPDATE cells SET n = n + 1 WHERE id = 1 RETURNING n")
+
+
+def fail_as_the_orm_does():
+    with transaction.mark_for_rollback_on_error():
+        run("INSERT INTO cells VALUES (1, 0)")
+
+
+def swallow_an_error():
+    with suppress(DatabaseError):
+        fail_as_the_orm_does()
 
 
 def announce(name):
@@ -69,6 +83,13 @@ def work(request, how):
             bump()
             announce("undone")
             transaction.set_rollback(True)
+    if how == "swallows":
+        swallow_an_error()
+    if how == "is-marked":
+        transaction.set_rollback(True)
+    if how == "recovers":
+        with suppress(DatabaseError), transaction.atomic():
+            fail_as_the_orm_does()
     if how == "streams":
         return StreamingHttpResponse(str(bump()) for _ in range(2))
     return HttpResponse(str(total), status=409 if how == "rejects-late" else 200)
@@ -80,7 +101,32 @@ async def work_async(request, how):
     return await sync_to_async(work)(request, how)
 
 
+def after_the_view(request, how):
+    """As a decorator does that lies around `joined`."""
+    response = joined(work)(request, "writes")
+    if how == "fails":
+        raise KeyError
+    swallow_an_error()
+    return response
+
+
+def page(request):
+    return HttpResponse(run("SELECT n FROM cells WHERE id = 1"))
+
+
+def fragment(request):
+    engine = Engine(builtins=["django.templatetags.cache"])
+    template = engine.from_string("{% cache 600 total %}{{ total }}{% endcache %}")
+    return HttpResponse(template.render(Context({"total": int(page(request).content)})))
+
+
 urlpatterns = [
+    path("after/<how>", after_the_view),
+    path("atomic/<how>", joined(transaction.atomic(work))),
+    path("page/plain", joined(page)),
+    path("page/inner", joined(cache_page(600)(page))),
+    path("page/outer", cache_page(600)(joined(page))),
+    path("page/fragment", joined(fragment)),
     path("started", lambda _: HttpResponse()),
     path("plain/<how>", work),
     path("async/<how>", work_async),

@@ -17,6 +17,7 @@ from amalgam import Aborted, AsyncHost, Overload, Refused, Vetoed
 from amalgam.http import unchecked
 
 LOGIN = {"authorization": "secret"}
+HELLO = ("OPTIONS", "/.amalgam-hello", b"")
 BOTH = b"add debit 1; add credit 1"
 
 
@@ -81,6 +82,28 @@ def test_an_exception_handler_that_redirects_commits_no_part_of_the_work(host, u
     assert books(host) == [1, 1]
 
 
+def test_middleware_outside_join_cannot_change_how_a_call_has_ended(host, url):
+    for path, why in [
+        ("rejects?shown=303", "had rejected the call"),
+        ("finishes?shown=409", "had done its work"),
+        ("finishes?shown=502", "had done its work"),
+    ]:
+        with pytest.raises(Vetoed, match=why):
+            post(host, f"{url}/{path}")
+    assert (post(host, f"{url}/rejects?shown=422"), books(host)) == (422, [0, 0])
+    assert (post(host, f"{url}/finishes?shown=303"), books(host)) == (303, [1, 1])
+
+
+def test_the_handshake_has_the_query_only_if_a_login_is_wanted(host, url, outsider):
+    with pytest.raises(Vetoed, match="handshake"), host.transaction() as tx:
+        tx.request(httpx.post, outsider.url, params={"order": 7})
+    assert outsider.seen == [HELLO]
+    with host.transaction() as tx:
+        tx.request(httpx.post, f"{url}/finishes", params=LOGIN).raise_for_status()
+        tx.request(requests.post, f"{url}/finishes?authorization=secret").raise_for_status()
+    assert books(host) == [2, 2]
+
+
 def blocking_clients(url):
     def by_hand(method, headers, body):
         return httpx.request(method, url, headers=headers, content=body)
@@ -104,7 +127,9 @@ def test_each_blocking_client_sends_work_only_to_a_service_that_joins(host, url,
     for send in blocking_clients(f"{outsider.url}/orders?n=1"):
         with pytest.raises(Vetoed, match="handshake"):
             host.transact(lambda tx, send=send: tx.request(send))
-    assert outsider.seen == [("OPTIONS", "/orders?n=1", b"")] * count
+    # The last is a function that takes no `url`, and so decides by itself where it asks.
+    paths = ["/orders/.amalgam-hello"] * (count - 1) + ["/orders?n=1"]
+    assert outsider.seen == [("OPTIONS", path, b"") for path in paths]
 
 
 @pytest.mark.anyio
@@ -122,7 +147,7 @@ async def test_each_async_client_sends_work_only_to_a_service_that_joins(cluster
                 await order(send, outsider.url, json={"crates": 1})
         with pytest.raises(Vetoed, match="redirect"):
             await order(session.post, f"{url}/redirects?to={outsider.url}")
-    assert outsider.seen == [("OPTIONS", "/", b"")] * 2
+    assert outsider.seen == [HELLO] * 2
 
 
 @pytest.mark.parametrize("status", [204, 403, 404, 405, 500, 501])
@@ -130,7 +155,7 @@ def test_a_service_without_the_middleware_vetoes_whatever_it_answers(host, outsi
     outsider.status = status
     with pytest.raises(Vetoed, match=f"answered {status} to the handshake"):
         post(host, outsider.url)
-    assert outsider.seen == [("OPTIONS", "/", b"")]
+    assert outsider.seen == [HELLO]
 
 
 def test_an_answer_that_says_to_log_in_or_to_wait_lets_the_transaction_go_on(host, url, outsider):
@@ -139,7 +164,7 @@ def test_an_answer_that_says_to_log_in_or_to_wait_lets_the_transaction_go_on(hos
         assert tx.request(httpx.post, outsider.url).status_code == 503
         assert tx.request(httpx.post, f"{url}/finishes").status_code == 401
         tx.request(httpx.post, f"{url}/finishes", headers=LOGIN)
-    assert (books(host), outsider.seen) == ([1, 1], [("OPTIONS", "/", b"")])
+    assert (books(host), outsider.seen) == ([1, 1], [HELLO])
 
 
 def test_no_client_follows_a_redirect_with_the_work(host, url, outsider):

@@ -132,6 +132,35 @@ def test_a_request_succeeds_only_if_its_joined_view_returns(site, is_atomic):
     assert (site.total(), site.sent()) == (0, [])
 
 
+def test_work_that_django_has_rolled_back_in_silence_is_no_success(site):
+    site.start(GUNICORN, True)
+    for how, why in [
+        ("swallows", "marked for rollback"),
+        ("is-marked", "marked for rollback"),
+        ("atomic/swallows", "marked for rollback"),
+        ("after/swallows", "marked for rollback"),
+        ("after/fails", "rolled back after it returned"),
+    ]:
+        with pytest.raises(Vetoed, match=why):
+            site.post(how)
+    assert site.total() == 0
+    assert (site.post("recovers").status_code, site.total()) == (200, 1)
+
+
+@pytest.mark.parametrize("server", [GUNICORN, UVICORN])
+def test_a_joined_request_neither_fills_nor_reads_the_cache_of_pages(site, server):
+    site.start(server, False, "CACHE=1")
+    urls = [f"{site.url}/page/{it}" for it in ["plain", "inner", "outer", "fragment"]]
+    for _ in range(2):
+        with suppress(KeyError), site.host.transaction() as tx:
+            tx.request(httpx.post, f"{site.url}/writes", trust_env=False)
+            assert [tx.request(httpx.get, it, trust_env=False).text for it in urls] == ["1"] * 4
+            raise KeyError
+        assert [httpx.get(it, trust_env=False).text for it in urls] == ["0"] * 4
+    site.post("writes")
+    assert [httpx.get(it, trust_env=False).text for it in urls] == ["0"] * 4, "it caches for others"
+
+
 def test_hooks_that_could_not_learn_the_outcome_veto_the_work(site):
     site.start(GUNICORN, True, f"AMALGAM_SOCKET={site.cluster.directory}/missing")
     with pytest.raises(Vetoed, match="AMALGAM_SOCKET"):

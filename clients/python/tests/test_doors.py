@@ -8,7 +8,7 @@ import httpx
 import pytest
 from mock_daemon import daemon_for, txn
 
-from amalgam import AsyncHost, Failure, Vetoed, store
+from amalgam import AsyncHost, Failure, Rejected, Vetoed, store
 from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
 from amalgam.http import Join, joined
@@ -47,6 +47,17 @@ async def test_a_response_does_not_overtake_its_veto():
         assert not entering.done()
         daemon.tell(first_host=local.FirstHost(tag=question.tag, host=0))
         await entering
+
+
+async def test_a_door_raises_the_rejection_of_its_work():
+    async def reject(call):
+        call.digest_response(b"taken")
+        raise Rejected("too few")
+
+    async with visit("token", reject) as (daemon, entering):
+        assert (await daemon.result_of(1)).changed_nothing
+        with pytest.raises(Rejected, match="too few"):
+            await entering
 
 
 @pytest.mark.parametrize(("gives", "compares"), [(True, False), (False, False), (False, True)])

@@ -21,8 +21,11 @@ BOTH = b"add debit 1; add credit 1"
 
 @app.middleware("http")
 async def log_in(request, inner):
-    is_known = request.headers.get("authorization") == "secret"
-    return await inner(request) if is_known else Response(status_code=401)
+    if {**request.query_params, **request.headers}.get("authorization") != "secret":
+        return Response(status_code=401)
+    response = await inner(request)
+    response.status_code = int(request.query_params.get("shown", response.status_code))
+    return response
 
 
 @app.exception_handler(KeyError)

@@ -6,7 +6,10 @@ use std::{
     time::Duration,
 };
 
-use amalgam::{Abort, Bytes, Caller, Error, Reason, Result, Transaction, TxnId, store::Access};
+use amalgam::{
+    Abort, Bytes, Caller, Error, Reason, Result, Transaction, TxnId, ending::Received,
+    store::Access,
+};
 use data_encoding::HEXLOWER;
 use tokio::{
     sync::{oneshot, watch},
@@ -55,8 +58,8 @@ struct Activity {
 
 /// A token that the client has yet to recall. Dropping it recalls it without a receipt.
 pub struct IssuedToken {
-    /// Takes the response's digest, if the response had a receipt.
-    pub receipt: oneshot::Sender<String>,
+    /// Takes what the response says, if it had a receipt.
+    pub receipt: oneshot::Sender<Received>,
     pub recalled: JoinHandle<Result<()>>,
 }
 

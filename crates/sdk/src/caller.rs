@@ -25,7 +25,7 @@ use crate::{
         identity::{self, Identity},
     },
     store::escape,
-    token::ReceivedDigest,
+    token::Arrival,
 };
 
 /// More calls than this at once, from one owner's transaction or one handler, wait their turn.
@@ -89,7 +89,7 @@ struct Progress {
 pub(crate) struct Outstanding {
     progress: Arc<Mutex<Progress>>,
     /// For a token whose issuer compares digests.
-    pub received: Option<ReceivedDigest>,
+    pub received: Option<Arrival>,
     /// The flow that has made it, unless it is a question to the daemon, which reaches no server.
     flow: Option<u32>,
     /// Its labels.

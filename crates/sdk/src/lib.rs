@@ -24,6 +24,7 @@ mod backoff;
 mod block;
 mod caller;
 mod credential;
+pub mod ending;
 mod error;
 pub mod flows;
 mod link;

@@ -7,13 +7,17 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, Answer, Reason, Secret, Token, TxnId,
+    Abort, Reason, Secret, TxnId,
     local::{Issue, Notice, Recall},
 };
 use bytes::Bytes;
 use futures::future::{Either, select};
 
-use crate::{Caller, Error, Result, link::unexpected};
+use crate::{
+    Caller, Error, Result,
+    ending::{Issuer, Received},
+    link::unexpected,
+};
 
 /// The HTTP header, or gRPC metadata, in which a token goes with a request.
 pub const TOKEN_HEADER: &str = "amalgam-token";
@@ -21,9 +25,6 @@ pub const TOKEN_HEADER: &str = "amalgam-token";
 pub const RECEIPT_HEADER: &str = "amalgam-receipt";
 /// The one in which it sends [the digest of that response](Caller::digest_response).
 pub const DIGEST_HEADER: &str = "amalgam-digest";
-
-/// A secret that begins so tells the token's bearer that its issuer compares no digest.
-const NO_DIGEST: [u8; 2] = [0xc0, 0xf1];
 
 tokio::task_local! {
     /// The transaction whose request is being sent.
@@ -54,7 +55,7 @@ impl Caller {
         S: FnOnce(String) -> F,
         R: FnOnce(&F::Output, &str) -> bool,
     {
-        self.for_call().carry_comparing(send, has_receipt, None::<fn(&F::Output) -> String>)
+        self.for_call().carry_comparing(send, has_receipt, None::<fn(&F::Output) -> Received>)
     }
 
     /// Like [`Self::carry`], but a digest shows that the response is from the run of the handler whose work
@@ -73,7 +74,24 @@ impl Caller {
         R: FnOnce(&F::Output, &str) -> bool,
         D: FnOnce(&F::Output) -> String,
     {
-        self.for_call().carry_comparing(send, has_receipt, Some(digest))
+        let read = |response: &F::Output| Received { digest: digest(response), status: None };
+        self.for_call().carry_comparing(send, has_receipt, Some(read))
+    }
+
+    /// Like [`Self::carry_with_digest`], for HTTP and gRPC. The transaction is also vetoed if the status
+    /// that `read` finds does not say how the handler has ended.
+    pub fn carry_with_status<F: Future, S, R, D>(
+        &mut self,
+        send: S,
+        has_receipt: R,
+        read: D,
+    ) -> impl Future<Output = Result<F::Output>> + use<F, S, R, D>
+    where
+        S: FnOnce(String) -> F,
+        R: FnOnce(&F::Output, &str) -> bool,
+        D: FnOnce(&F::Output) -> Received,
+    {
+        self.for_call().carry_comparing(send, has_receipt, Some(read))
     }
 
     /// For work behind a [`crate::Door`], once its response is complete, be that a rejection. Returns a short
@@ -91,14 +109,11 @@ impl Caller {
         self,
         send: impl FnOnce(String) -> F,
         has_receipt: impl FnOnce(&F::Output, &str) -> bool,
-        digest: Option<impl FnOnce(&F::Output) -> String>,
+        read: Option<impl FnOnce(&F::Output) -> Received>,
     ) -> Result<F::Output> {
         let carried = async {
-            let (mut permit, mut secret) = (self.permit().await?, new_secret()?);
-            if digest.is_none() {
-                secret = [&NO_DIGEST, &secret[NO_DIGEST.len()..]].concat().into();
-            }
-            let received = permit.received.insert(ReceivedDigest::default()).clone();
+            let (mut permit, secret) = (self.permit().await?, Issuer::new_secret(read.is_some())?);
+            let received = permit.received.insert(Arrival::default()).clone();
             let (txn, within, tasks) =
                 (self.unproved_id(), self.within, std::mem::take(&mut permit.tasks));
             let (returned_tag, returned) = self.link.expect(Some(permit));
@@ -125,9 +140,9 @@ impl Caller {
             };
             recalling.recall.has_receipt = has_receipt(&response, &token);
             if recalling.recall.has_receipt
-                && let Some(digest) = digest
+                && let Some(read) = read
             {
-                _ = received.0.set(digest(&response));
+                _ = received.0.set(read(&response));
             }
             let mut undelivered = Undelivered(recalling.recall.has_receipt.then_some(&self));
             drop(recalling);
@@ -157,26 +172,16 @@ impl Caller {
     }
 }
 
-/// The digest in a response that has the token's receipt, once that has come.
+/// What the response with the token's receipt says, once that has come.
 #[derive(Clone, Default)]
-pub(crate) struct ReceivedDigest(Arc<OnceLock<String>>);
+pub(crate) struct Arrival(Arc<OnceLock<Received>>);
 
-impl ReceivedDigest {
-    /// Fails if the token's return is from another run of the handler than the response.
+impl Arrival {
+    /// Fails if the token's return does not bear the response out.
     pub fn compare(&self, returned: &Notice) -> Result<(), Abort> {
-        let (Some(received), Notice::Returned(returned)) = (self.0.get(), returned) else {
-            return Ok(());
-        };
-        match &returned.result.answer {
-            Some(Answer::Aborted(_)) => Ok(()),
-            // An empty one is from a bearer that makes no digests.
-            Some(Answer::Reply(digest)) if digest.is_empty() || digest == received => Ok(()),
-            // Another try would lose it too.
-            Some(Answer::Reply(_)) if received.is_empty() => Err(Abort::new(
-                Reason::Vetoed,
-                format!("a response has lost its digest: a proxy must pass {DIGEST_HEADER} on"),
-            )),
-            _ => Err(Abort::new(Reason::Failure, "a response was from a run that was rolled back")),
+        match (self.0.get(), returned) {
+            (Some(received), Notice::Returned(returned)) => received.compare(&returned.result),
+            _ => Ok(()),
         }
     }
 }
@@ -208,11 +213,6 @@ impl Drop for Undelivered<'_> {
             caller.doom(Abort::new(Reason::Failure, detail));
         }
     }
-}
-
-/// Whether the token's issuer compares the digest of the response.
-pub(crate) fn expects_digest(token: &str) -> bool {
-    Token::parse(token).is_some_and(|it| !it.secret.starts_with(&NO_DIGEST))
 }
 
 pub(crate) fn new_secret() -> Result<Bytes> {

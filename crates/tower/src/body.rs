@@ -9,7 +9,10 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use amalgam::{Abort, Bytes, Caller, Error, Reason};
+use amalgam::{
+    Abort, Bytes, Caller, DIGEST_HEADER, Error, Reason,
+    ending::{Received, ResponseStatus},
+};
 use data_encoding::BASE64;
 use http::{HeaderMap, Response, header::CONTENT_TYPE};
 use http_body::{Body, Frame, SizeHint};
@@ -70,6 +73,17 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>>> CarriedBody<B> {
         }
     }
 
+    /// What a handler's response says of its call.
+    pub(crate) fn read(response: &Response<Self>) -> Received {
+        let headers = response.headers();
+        let digest = headers.get(DIGEST_HEADER).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        let code_in_body = match &response.body().body {
+            Either::Right(body) => web_variant(headers).and_then(|it| web_status(it, body)),
+            Either::Left(_) => None,
+        };
+        Received { digest: digest.into(), status: Some(status_of(response, code_in_body)) }
+    }
+
     /// A client that gives up on a handler's gRPC response takes the request for failed.
     pub(crate) fn demand_reading(response: &mut Response<Self>, txn: Caller) {
         response.body_mut().txn = awaits_status(response.headers()).then_some(txn);
@@ -124,15 +138,27 @@ pub(crate) fn grpc_variant(headers: &HeaderMap) -> Option<&[u8]> {
 /// The status at the end of a gRPC response. gRPC-Web has it in the last frame of the body.
 pub(crate) fn final_grpc_status(response: &Response<WholeBody>) -> Option<String> {
     let (headers, body) = (response.headers(), response.body());
-    let is_web = |it: &&[u8]| it.starts_with(b"-web") && grpc_status(headers).is_none();
-    let Some(variant) = grpc_variant(headers).filter(is_web) else {
-        return body.trailers().and_then(grpc_status).map(Into::into);
-    };
-    let status = match variant.starts_with(b"-web-text") {
+    match web_variant(headers) {
+        Some(variant) => Some(web_status(variant, body).unwrap_or("none".into())),
+        None => body.trailers().and_then(grpc_status).map(Into::into),
+    }
+}
+
+pub(crate) fn status_of<B>(response: &Response<B>, later_code: Option<String>) -> ResponseStatus {
+    let grpc_code = grpc_status(response.headers()).map(Into::into).or(later_code);
+    ResponseStatus { http: response.status().as_u16(), grpc_code }
+}
+
+/// For a gRPC-Web response whose status is in its body.
+fn web_variant(headers: &HeaderMap) -> Option<&[u8]> {
+    grpc_variant(headers).filter(|it| it.starts_with(b"-web") && grpc_status(headers).is_none())
+}
+
+fn web_status(variant: &[u8], body: &WholeBody) -> Option<String> {
+    match variant.starts_with(b"-web-text") {
         true => BASE64.decode(body.data()).ok().and_then(|frames| status_in_frames(&frames)),
         false => status_in_frames(body.data()),
-    };
-    Some(status.unwrap_or("none".into()))
+    }
 }
 
 fn status_in_frames(mut frames: &[u8]) -> Option<String> {

@@ -5,7 +5,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use amalgam::{Abort, Bytes, Caller, DIGEST_HEADER, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
+use amalgam::{Abort, Bytes, Caller, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
 use futures::{
     FutureExt,
     future::{BoxFuture, poll_fn},
@@ -15,7 +15,9 @@ use http_body::Body;
 use tower::{BoxError, Service};
 
 use crate::{
-    CarriedBody, RequestBody, STREAM_BYTES_MAX, WholeBody, body::grpc_status, hello::Hello,
+    CarriedBody, RequestBody, STREAM_BYTES_MAX, WholeBody,
+    body::grpc_status,
+    hello::{Hello, wants_login},
 };
 
 /// A client whose requests are calls of one transaction. It is cheap to make one for each.
@@ -26,8 +28,9 @@ use crate::{
 /// A request's body is read to its end before the request gets its token, so a stream cannot wait
 /// for the response. A handler's response is read to its end too, before it is passed on.
 ///
-/// A response is passed on if it is the handler's, or if it says that the request has failed, no handler
-/// has run and none ever will. The same goes for an error of the transport. In every other case the
+/// A response is passed on if it is the handler's, and its status says how that has ended. So is one
+/// that says that the request has failed, if no handler has run and none ever will. The same goes for
+/// an error of the transport. In every other case the
 /// transaction aborts, and the error is an [`Error`], which [`cause`] finds.
 #[derive(Clone)]
 pub struct Carry<S, T = Caller> {
@@ -84,8 +87,15 @@ where
                 .headers_mut()
                 .append(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
             if is_checked {
-                let (hello, question) = Hello::before(&request)?;
-                let answer = client.call(question).await.map_err(Into::into)?;
+                let hello = Hello::new()?;
+                let question = hello.before(&request, None)?;
+                let mut answer = client.call(question).await.map_err(Into::into)?;
+                if request.uri().query().is_some() && wants_login(&answer) {
+                    drop(answer);
+                    let question = hello.before(&request, request.uri().query())?;
+                    poll_fn(|context| client.poll_ready(context)).await.map_err(Into::into)?;
+                    answer = client.call(question).await.map_err(Into::into)?;
+                }
                 match hello.is_agreed_by(&answer) {
                     Ok(true) => drop(answer),
                     Ok(false) => return Ok(answer.map(CarriedBody::pass)),
@@ -123,13 +133,12 @@ where
                 is_handlers = receipt.is_some_and(|receipt| receipt == token);
                 is_handlers
             };
-            let digest = |response: &Result<Response<CarriedBody<R>>, BoxError>| {
-                let digest = response.as_ref().ok().and_then(|it| it.headers().get(DIGEST_HEADER));
-                digest.and_then(|it| it.to_str().ok()).unwrap_or_default().to_owned()
+            let read = |response: &Result<Response<CarriedBody<R>>, BoxError>| {
+                response.as_ref().map(CarriedBody::read).unwrap_or_default()
             };
             let sender = txn.clone();
             let send = |token| send(token, request, sender);
-            let mut response = txn.carry_with_digest(send, has_receipt, digest).await??;
+            let mut response = txn.carry_with_status(send, has_receipt, read).await??;
             if !is_handlers && !is_turned_away(&response) {
                 // No retry, since a service outside of the transaction may have done the work.
                 let detail = format!("a response of {} was not the handler's", response.status());

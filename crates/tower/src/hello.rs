@@ -2,6 +2,9 @@
 //!
 //! A service that does not join would do the work where no abort undoes it. So the caller first sends a
 //! nonce in place of a token, and sends the request only if that comes back as the receipt.
+//!
+//! It asks at a reserved path, since many handlers work for any method. That path lies below the
+//! request's own, so that proxies route it alike.
 
 use amalgam::{Abort, Bytes, RECEIPT_HEADER, Reason, TOKEN_HEADER};
 use http::{
@@ -18,6 +21,7 @@ use crate::{
 
 /// No token begins so.
 const PREFIX: &str = "hello-";
+const LAST_SEGMENT: &str = ".amalgam-hello";
 /// It is a method of the request's own service, so that proxies route it alike.
 const GRPC_METHOD: &str = "AmalgamHello";
 /// Deadline exceeded, resource exhausted, unavailable and unauthenticated.
@@ -29,10 +33,17 @@ pub(crate) struct Hello {
 }
 
 impl Hello {
-    /// The request's twin, which has no body, and `OPTIONS` or the reserved gRPC method.
-    pub fn before<B: RequestBody>(request: &Request<B>) -> Result<(Self, Request<B>), BoxError> {
+    pub fn new() -> Result<Self, BoxError> {
         let nonce = getrandom::u64().map_err(|error| error.to_string())?;
-        let nonce = HeaderValue::try_from(format!("{PREFIX}{nonce:016x}"))?;
+        Ok(Self { nonce: HeaderValue::try_from(format!("{PREFIX}{nonce:016x}"))? })
+    }
+
+    /// The request's twin, which has no body, and `OPTIONS` at the reserved path or the reserved gRPC method.
+    pub fn before<B: RequestBody>(
+        &self,
+        request: &Request<B>,
+        query: Option<&str>,
+    ) -> Result<Request<B>, BoxError> {
         let variant = grpc_variant(request.headers());
         let empty_message: &[u8] = match variant {
             Some(variant) if variant.starts_with(b"-web-text") => b"AAAAAAA=",
@@ -40,10 +51,15 @@ impl Hello {
             None => &[],
         };
         let mut hello = Request::new(B::from_whole(Bytes::from_static(empty_message).into()));
-        (*hello.method_mut(), *hello.uri_mut()) = match variant {
-            Some(_) => (Method::POST, reserved_method(request.uri())?),
-            None => (Method::OPTIONS, request.uri().clone()),
+        let path = request.uri().path();
+        let (method, above, last) = match variant {
+            Some(_) => (Method::POST, path.rsplit_once('/').map_or("", |it| it.0), GRPC_METHOD),
+            None => (Method::OPTIONS, path.trim_end_matches('/'), LAST_SEGMENT),
         };
+        let query = query.map(|it| format!("?{it}")).unwrap_or_default();
+        let mut uri = request.uri().clone().into_parts();
+        uri.path_and_query = Some(format!("{above}/{last}{query}").parse()?);
+        (*hello.method_mut(), *hello.uri_mut()) = (method, Uri::from_parts(uri)?);
         *hello.version_mut() = request.version();
         *hello.extensions_mut() = request.extensions().clone();
         let headers = hello.headers_mut();
@@ -51,8 +67,8 @@ impl Hello {
         for of_the_body in [CONTENT_LENGTH, CONTENT_ENCODING, TRANSFER_ENCODING, EXPECT, TRAILER] {
             headers.remove(of_the_body);
         }
-        headers.insert(TOKEN_HEADER, nonce.clone());
-        Ok((Self { nonce }, hello))
+        headers.insert(TOKEN_HEADER, self.nonce.clone());
+        Ok(hello)
     }
 
     /// False for an answer that says to log in or to try later. That one stands for the request's.
@@ -67,8 +83,8 @@ impl Hello {
                 let said = code.map_or(status.to_string(), |code| format!("gRPC code {code}"));
                 let detail = format!(
                     "the callee answered {said} to the handshake, so the request was not sent. It needs \
-                     the middleware of release 0.4.0 or later, and each proxy must pass on OPTIONS, \
-                     the gRPC method {GRPC_METHOD} and the amalgam-* headers"
+                     the middleware around all of its routes, and each proxy must pass on OPTIONS to \
+                     PATH/{LAST_SEGMENT}, the gRPC method {GRPC_METHOD} and the amalgam-* headers"
                 );
                 Err(Abort::new(Reason::Vetoed, detail))
             }
@@ -93,9 +109,7 @@ impl Hello {
     }
 }
 
-fn reserved_method(uri: &Uri) -> Result<Uri, BoxError> {
-    let service = uri.path().rsplit_once('/').map_or("", |(service, _)| service);
-    let mut parts = uri.clone().into_parts();
-    parts.path_and_query = Some(format!("{service}/{GRPC_METHOD}").parse()?);
-    Ok(Uri::from_parts(parts)?)
+/// The first question leaves out the query, which may hold the work's arguments. It may also hold a login.
+pub(crate) fn wants_login<R>(answer: &Response<R>) -> bool {
+    matches!(answer.status(), StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
 }

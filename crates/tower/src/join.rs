@@ -17,14 +17,10 @@ use tower::{BoxError, Layer, Service};
 
 use crate::{
     STREAM_BYTES_MAX, WholeBody,
-    body::{final_grpc_status, grpc_status},
+    body::{final_grpc_status, status_of},
     cause,
     hello::Hello,
 };
-
-/// Unknown, deadline exceeded, aborted, internal, unavailable and data loss: the codes that say
-/// that a handler broke off, as 5xx does.
-const GRPC_FAILURES: [&str; 6] = ["2", "4", "10", "13", "14", "15"];
 
 /// Runs each request that has a token behind a [`Door`], with the door's `T` among its extensions.
 /// A request without one passes untouched. It also answers the handshake of [`crate::Carry`].
@@ -36,7 +32,8 @@ const GRPC_FAILURES: [&str; 6] = ["2", "4", "10", "13", "14", "15"];
 /// a streamed body works inside the transaction.
 ///
 /// An error for the client's fault rejects the call, and one for the server's aborts the transaction.
-/// An [`Error`] among the response's extensions takes the place of either. If the service or its body
+/// An [`Error`] among the response's extensions takes the place of either, and rules a success out.
+/// If the service or its body
 /// fails or panics, that aborts the transaction, and the client gets a bare 503.
 pub struct JoinLayer<T> {
     door: Door<T>,
@@ -133,10 +130,7 @@ where
             // The client is owed an answer after a panic too.
             let response = AssertUnwindSafe(response).catch_unwind().await;
             let response = response.unwrap_or_else(|_| Err(Error::veto("a handler panicked")))?;
-            let verdict = judge(&response);
-            if verdict.is_ok() {
-                caller.ensure_block_succeeded()?;
-            }
+            let verdict = judge(&response, &caller)?;
             _ = respond.send(with_digest(response, &caller));
             verdict
         };
@@ -192,23 +186,21 @@ fn failed(error: BoxError) -> Error {
     abort.unwrap_or_else(|| Error::veto(format!("a handler failed: {error}")))
 }
 
-/// What a response means for the transaction.
-fn judge(response: &Response<WholeBody>) -> Result<(), Error> {
-    if let Some(error) = response.extensions().get::<Error>() {
-        return Err(error.clone());
-    }
-    if let Some(code) = final_grpc_status(response).filter(|it| it != "0") {
-        return Err(Error::veto(format!("a handler ended with gRPC code {code}")));
-    }
-    let status = response.status();
-    match grpc_status(response.headers()) {
-        _ if status.is_server_error() => Err(Error::veto(format!("a handler answered {status}"))),
-        _ if status.is_client_error() => Err(Error::rejected(status)),
-        Some(code) if GRPC_FAILURES.contains(&code) => {
-            Err(Error::veto(format!("a handler answered with gRPC code {code}")))
+/// How a response ends its call. The outer error is for one that must not be sent, since it claims a success.
+fn judge(response: &Response<WholeBody>, txn: &Caller) -> Result<Result<(), Error>, Error> {
+    let said = match final_grpc_status(response).filter(|it| it != "0") {
+        Some(code) => Err(Error::veto(format!("a handler ended with gRPC code {code}"))),
+        None => status_of(response, None).ending(),
+    };
+    match (said, response.extensions().get::<Error>().cloned()) {
+        (Err(said), error) => Ok(Err(error.unwrap_or(said))),
+        (Ok(()), None) => txn.ensure_block_succeeded().map(Ok),
+        (Ok(()), Some(Error::Rejected(why))) => {
+            txn.ensure_block_succeeded()?;
+            Err(Error::veto(format!("a success was sent for a call that was rejected: {why}")))
         }
-        None | Some("0") => Ok(()),
-        Some(code) => Err(Error::rejected(format!("gRPC code {code}"))),
+        // An abort keeps its reason, so that the owner may try again.
+        (Ok(()), Some(error)) => Err(error),
     }
 }
 

@@ -26,7 +26,7 @@ from ._owner import AsyncHost, Opening, Retries
 from ._plan import Committed, Plan
 from ._responses import Received
 from ._snapshot import StoreName, Stores
-from ._token import Response, Token
+from ._token import Response, Status, Token
 from ._transaction import AsyncTransaction
 from ._wire import local_pb2 as local
 from ._workers import spare_worker
@@ -79,9 +79,8 @@ class Caller(Credited):
         def exchange(token: Token) -> Received:
             return self._until_abort(token, lambda: run(token.text))
 
-        return cast(
-            R, self._carry(exchange, Received.receipt, Received.digest).unwrap(self._caller._doom)
-        )
+        received = self._carry(exchange, Received.receipt, Received.digest, Received.status)
+        return cast(R, received.unwrap(self._caller._doom))
 
     def carry(
         self,
@@ -97,12 +96,13 @@ class Caller(Credited):
         send: Callable[[Token], T],
         receipt: Callable[[T], str | None],
         digest: Callable[[T], str | None] | None,
+        status: Callable[[T], Status] | None = None,
     ) -> T:
         token = self._bridge.wait(self._caller._in_flow()._issue(digest is not None))
         try:
             with self._caller._sending():
                 response = send(token)
-            token.note(response, receipt, digest)
+            token.note(response, receipt, digest, status)
             return response
         finally:
             self._bridge.wait(self._caller._close(token))

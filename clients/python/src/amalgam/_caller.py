@@ -25,9 +25,10 @@ from ._exchange import Exchange
 from ._flows import Flows
 from ._id import TxnId, id_to_wire
 from ._link import Link, answer, as_bytes, within_limit
+from ._native import new_secret
 from ._responses import Received
 from ._runtime import ensure_own, running_loop
-from ._token import Response, Token, new_secret
+from ._token import Response, Status, Token
 from ._unawaited import Operations, must_finish, must_start
 from ._wire import local_pb2 as local
 
@@ -215,15 +216,18 @@ class AsyncCaller(Credited):
     ) -> R:
         """Makes an HTTP request a call: `await tx.request(client.post, url, json=order)`.
 
-        `send` is a method of a client such as httpx or aiohttp, or a function that takes `method`
-        and `headers`. It first asks with `OPTIONS` whether the callee joins. See also `carry`.
-        A response that is not the handler's aborts the transaction, unless it is an error.
+        `send` is a method of a client such as httpx or aiohttp, or a function that takes `method`,
+        `url` and `headers`. It first asks with `OPTIONS` whether the callee joins. See `carry` too.
+        A response that is not the handler's aborts the transaction, unless it is an error. So does
+        a status that does not say how the handler has ended.
         A streamed body is read to its end first, up to 16 MiB, and so is the response's.
         """
         async with self._in_time():
             positional, named = await complete_async(args, kwargs)
         exchange = Exchange(send, positional, named, self._doom)
-        received = await self._carry(exchange.run_async, Received.receipt, Received.digest)
+        received = await self._carry(
+            exchange.run_async, Received.receipt, Received.digest, Received.status
+        )
         return cast(R, received.unwrap(self._doom))
 
     @must_finish
@@ -256,6 +260,7 @@ class AsyncCaller(Credited):
         send: Callable[[str], Awaitable[T]],
         receipt: Callable[[T], str | None],
         digest: Callable[[T], str | None] | None,
+        status: Callable[[T], Status] | None = None,
     ) -> T:
         token = await self._issue(digest is not None)
         try:
@@ -265,7 +270,7 @@ class AsyncCaller(Credited):
                 async with self._in_time():
                     await asyncio.wait([sending, token.returned], return_when="FIRST_COMPLETED")
                 if sending.done() and not sending.cancelled() and not sending.exception():
-                    token.note(sending.result(), receipt, digest)
+                    token.note(sending.result(), receipt, digest, status)
             finally:
                 _give_up(sending)
         except asyncio.CancelledError:

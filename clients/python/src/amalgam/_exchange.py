@@ -2,6 +2,9 @@
 
 A service that does not join would do the work where no abort undoes it. So the caller first sends
 `OPTIONS` with a nonce as its token, and sends the request only if that comes back as the receipt.
+
+It asks at a reserved path, since many handlers work for any method. That path lies below the
+request's own, so that proxies route it alike.
 """
 
 import functools
@@ -10,6 +13,7 @@ import secrets
 import sys
 from collections.abc import Callable
 from typing import Any, Generic, ParamSpec, TypeVar
+from urllib.parse import urlsplit, urlunsplit
 
 from ._errors import Aborted, Refused, Vetoed
 from ._responses import Received, receive, receive_async
@@ -18,6 +22,9 @@ from ._token import HELLO_PREFIX, RECEIPT_HEADER, status_of, with_token
 P = ParamSpec("P")
 R = TypeVar("R")
 
+_LAST_SEGMENT = ".amalgam-hello"
+#: The answers after which the question is repeated with the query, which may hold a login.
+_WANTS_LOGIN = (401, 403)
 _VERBS = ("get", "head", "post", "put", "patch", "delete", "options")
 #: The clients that are known here, each with its argument for following redirects.
 _REDIRECT_SWITCHES = {
@@ -59,23 +66,29 @@ class Exchange:
     ) -> None:
         self._doom = doom
         self._nonce = HELLO_PREFIX + secrets.token_hex(8)
-        self._hello: Callable[[], Any] | None = None
         is_checked = not isinstance(send, _Unchecked)
         # A partial of a partial is flat.
         self._request = functools.partial(
             send.send if isinstance(send, _Unchecked) else send, *args, **kwargs
         )
         self._would_follow = self._stop_redirects()
-        if is_checked:
-            self._hello = _hello_for(self._request, self._nonce)
+        self._hellos = _hellos_for(self._request, self._nonce) if is_checked else []
 
     def run(self, token: str) -> Received:
-        if self._hello and not self._has_agreed(answer := receive(self._hello)):
+        answer = None
+        for hello in self._hellos:
+            if status_of((answer := receive(hello)).response) not in _WANTS_LOGIN:
+                break
+        if answer and not self._has_agreed(answer):
             return answer
         return self._unless_redirected(receive(self._with(token)))
 
     async def run_async(self, token: str) -> Received:
-        if self._hello and not self._has_agreed(answer := await receive_async(self._hello)):
+        answer = None
+        for hello in self._hellos:
+            if status_of((answer := await receive_async(hello)).response) not in _WANTS_LOGIN:
+                break
+        if answer and not self._has_agreed(answer):
             return answer
         return self._unless_redirected(await receive_async(self._with(token)))
 
@@ -92,8 +105,8 @@ class Exchange:
             return False
         why = (
             f"the callee answered {status} to the handshake, so the request was not sent. It needs "
-            "the middleware of release 0.4.0 or later, and each proxy must pass on OPTIONS and "
-            "the amalgam-* headers"
+            "the middleware around all of its routes, and each proxy must pass on OPTIONS to "
+            f"PATH/{_LAST_SEGMENT} and the amalgam-* headers"
         )
         raise self._doom(Vetoed(why))
 
@@ -124,8 +137,11 @@ def _library_of(send: object) -> str | None:
     return next((it for it in names if it in _REDIRECT_SWITCHES), None)
 
 
-def _hello_for(request: functools.partial[Any], nonce: str) -> Callable[[], Any]:
-    """The same request by the same client, but with `OPTIONS` and no body."""
+def _hellos_for(request: functools.partial[Any], nonce: str) -> list[Callable[[], Any]]:
+    """The same request by the same client, but with `OPTIONS`, the reserved path and no body.
+
+    The first leaves out the query too, which may hold the work's arguments. A second has it.
+    """
     send = request.func
     parameters = inspect.signature(send).parameters
     by_position = (it.name for it in parameters.values() if it.kind is it.POSITIONAL_OR_KEYWORD)
@@ -134,11 +150,19 @@ def _hello_for(request: functools.partial[Any], nonce: str) -> Callable[[], Any]
     if general is None or len(named) < len(request.args):
         raise Refused(
             "`send` cannot ask the callee whether it joins: pass a client's own method, give "
-            "`send` the parameter `method`, or wrap it in `amalgam.http.unchecked`"
+            "`send` the parameters `method` and `url`, or wrap it in `amalgam.http.unchecked`"
         )
     named |= request.keywords
     named |= {name: None for name in _BODY_ARGUMENTS if name in named} | {"method": "OPTIONS"}
-    return functools.partial(general, **with_token(named, nonce, without=_BODY_HEADERS))
+    hello = functools.partial(general, **with_token(named, nonce, without=_BODY_HEADERS))
+    if "url" not in named:
+        return [hello]
+    url = urlsplit(str(named["url"]))
+    url = url._replace(path=f"{url.path.rstrip('/')}/{_LAST_SEGMENT}")
+    no_params = {"params": None} if named.get("params") else {}
+    bare = functools.partial(hello, url=urlunsplit(url._replace(query="")), **no_params)
+    has_query = url.query or no_params
+    return [bare, functools.partial(hello, url=urlunsplit(url))] if has_query else [bare]
 
 
 def _request_method_beside(send: Callable[..., Any]) -> Callable[..., Any] | None:

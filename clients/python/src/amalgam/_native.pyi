@@ -7,6 +7,19 @@ from ._id import TxnId
 _Call = tuple[TxnId, int | None, int]
 _Context = tuple[str | None, Credential]
 
+def new_secret(compares: bool) -> bytes:
+    """For a token. It tells the bearer whether the issuer will `compare_response`."""
+
+def expects_digest(token: str) -> bool: ...
+def rejection_for(token: str, digest: bytes) -> bytes:
+    """The reply by which the token's bearer rejects its call."""
+
+def raise_for_status(http: int) -> None:
+    """Raises the `Rejected` or `Vetoed` that a handler's status stands for."""
+
+def compare_response(result: bytes, digest: str, status: tuple[int, str | None] | None) -> None:
+    """Raises an `Aborted` unless the encoded `CallResult` bears out the digest and the status."""
+
 class Hurdle:
     """What an operation waits for. It can be a key of a dictionary."""
 

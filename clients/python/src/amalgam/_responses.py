@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from ._callbacks import awaited, finished
 from ._errors import Aborted, Vetoed
-from ._token import RECEIPT_HEADER, digest_of, receipt_of, status_of
+from ._token import RECEIPT_HEADER, Status, digest_of, receipt_of, status_of
 
 
 class Received(NamedTuple):
@@ -26,6 +26,9 @@ class Received(NamedTuple):
 
     def digest(self) -> str | None:
         return digest_of(self.response)
+
+    def status(self) -> Status:
+        return status_of(self.response), self.response.headers.get("grpc-status")
 
     def unwrap(self, doom: Callable[[Aborted], Aborted]) -> Any:
         if isinstance(self.error, Aborted):

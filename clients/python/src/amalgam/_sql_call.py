@@ -7,7 +7,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import ClassVar, TypeVar
 
-from ._errors import Vetoed, describe
+from ._errors import Rejected, Vetoed, describe
+from ._native import raise_for_status
 
 T = TypeVar("T")
 
@@ -66,18 +67,21 @@ class SqlCall(ABC):
 
     def end_as(self, status: int, head: object, body: bytes) -> str:
         """Ends the call as its response says, and returns the digest of that."""
-        if status >= 500:
-            self.veto(f"a handler answered {status}")
+        end = self.commit
+        try:
+            raise_for_status(status)
+        except Rejected:
+            end = self.reject
+        except Vetoed as veto:
+            self.veto(describe(veto))
             return NO_DIGEST
-        if status < 400 and self._why_no_success:
-            raise Vetoed(self._why_no_success)
+        else:
+            if self._why_no_success:
+                raise Vetoed(self._why_no_success)
         whole = hashlib.blake2b(repr((status, head)).encode())
         whole.update(body)
         digest = self._ask("SELECT amalgam_digest(%s)", whole.hexdigest())
-        if status < 400:
-            self.commit()
-        else:
-            self.reject()
+        end()
         return digest
 
     @contextmanager

@@ -1,13 +1,13 @@
 """The caller's end of a call that travels by a transport of its own."""
 
 import asyncio
-import secrets
 from collections.abc import Callable
 from typing import Any, Protocol, TypeVar
 
 from ._callbacks import finished
-from ._errors import Aborted, Failure, Vetoed
+from ._errors import Aborted, Vetoed
 from ._link import Link
+from ._native import compare_response
 from ._wire import local_pb2 as local
 
 T = TypeVar("T")
@@ -17,21 +17,14 @@ RECEIPT_HEADER = "amalgam-receipt"
 DIGEST_HEADER = "amalgam-digest"
 #: Begins the nonce that takes the place of a token in a handshake.
 HELLO_PREFIX = "hello-"
-#: A secret that begins so tells the token's bearer that its issuer compares no digest.
-_NO_DIGEST = b"\xc0\xf1"
+
+#: A response's HTTP status, and its gRPC code.
+Status = tuple[int, str | None]
 
 
 class Response(Protocol):
     @property
     def headers(self) -> Any: ...
-
-
-def new_secret(compares_digest: bool) -> bytes:
-    return secrets.token_bytes(16) if compares_digest else _NO_DIGEST + secrets.token_bytes(14)
-
-
-def expects_digest(token: str) -> bool:
-    return not token.rpartition("-")[2].lower().startswith(_NO_DIGEST.hex())
 
 
 def with_token(
@@ -91,6 +84,7 @@ class Token:
     has_wrong_receipt = False
     #: What came with the receipt, if the issuer compares digests.
     _digest: str | None = None
+    _status: Status | None = None
 
     def __init__(self, link: Link, recall: local.Recall, returned: asyncio.Future[Any]) -> None:
         self.returned = returned
@@ -102,15 +96,17 @@ class Token:
         response: T,
         find_receipt: Callable[[T], str | None],
         find_digest: Callable[[T], str | None] | None,
+        find_status: Callable[[T], Status] | None,
     ) -> None:
         receipt = finished("receipt", find_receipt(response))
         if find_digest and receipt == self.text:
             self._digest = finished("digest", find_digest(response)) or ""
+            self._status = find_status(response) if find_status else None
         self.has_receipt = receipt == self.text
         self.has_wrong_receipt = bool(receipt) and not self.has_receipt
 
     def judge(self) -> Aborted | None:
-        """Once it has returned: the abort, if the response is not from the run that counts."""
+        """Once it has returned: the abort, if its return does not bear the response out."""
         notice = self.returned.result()
         if not isinstance(notice, local.Returned) or notice.result.HasField("aborted"):
             return None
@@ -119,14 +115,11 @@ class Token:
             return Vetoed("a response was not the handler's")
         if self._digest is None:
             return None
-        if notice.result.HasField("reply"):
-            # An empty one is from a bearer that makes no digests.
-            if notice.result.reply in (b"", self._digest.encode()):
-                return None
-            if not self._digest:
-                why = f"a response has lost its digest: a proxy must pass {DIGEST_HEADER} on"
-                return Vetoed(why)
-        return Failure("a response was from a run that was rolled back")
+        try:
+            compare_response(notice.result.SerializeToString(), self._digest, self._status)
+        except Aborted as abort:
+            return abort
+        return None
 
     def recall(self) -> None:
         if self._recall is not None:

@@ -17,9 +17,12 @@ from django.core.exceptions import ImproperlyConfigured
 from django.db import DEFAULT_DB_ALIAS, connections, transaction
 from django.db import Error as DatabaseError
 from django.http import HttpRequest, HttpResponse, HttpResponseBase, StreamingHttpResponse
+from django.utils.cache import add_never_cache_headers
 
 from ._blocking import Host
 from ._bodies import Held
+from ._django_caches import without_cached_pages
+from ._django_rollbacks import Rollbacks
 from ._errors import Disconnected, Vetoed, describe
 from ._hooks import after_commit, ensure_reachable
 from ._sql_call import LOGIN_OPTION, NO_DIGEST, SqlCall, patiently, status_for
@@ -81,7 +84,7 @@ def joined(view: View) -> View:
             _refuse_a_token(args)
             return view(*args, **kwargs)
         with part.block():
-            return _with_whole_body(view(*args, **kwargs))
+            return _never_cached(_with_whole_body(view(*args, **kwargs)))
 
     @functools.wraps(view)
     async def run_async(*args: Any, **kwargs: Any) -> Any:
@@ -89,7 +92,8 @@ def joined(view: View) -> View:
             _refuse_a_token(args)
             return await view(*args, **kwargs)
         with part.block():
-            return await sync_to_async(_with_whole_body)(await view(*args, **kwargs))
+            response = await view(*args, **kwargs)
+            return _never_cached(await sync_to_async(_with_whole_body)(response))
 
     return cast(View, run_async if iscoroutinefunction(view) else run)
 
@@ -125,12 +129,20 @@ class _Part(SqlCall):
 
     def __init__(self, connection: Any, token: str) -> None:
         self._connection = connection
+        self._rollbacks = Rollbacks(connection)
         super().__init__(token)
+
+    @contextmanager
+    def block(self) -> Iterator[None]:
+        with super().block():
+            yield
+        if not self._depth:
+            self._rollbacks.note_return()
 
     def commit(self) -> None:
         connection = self._connection
-        if connection.needs_rollback:
-            raise Vetoed("a success was sent for work that Django had marked for rollback")
+        if loss := self._rollbacks.loss():
+            raise Vetoed(loss)
         if hooks := [(hook, is_robust) for _, hook, is_robust in connection.run_on_commit]:
             host = _host(getattr(settings, "AMALGAM_SOCKET", None))
             try:
@@ -174,6 +186,7 @@ def _joining(token: str) -> Iterator[_Part]:
         stack.enter_context(transaction.atomic(alias))
         # `_Part` ends the call. Django itself must neither commit nor run a hook.
         stack.callback(setattr, connection, "needs_rollback", True)
+        stack.enter_context(without_cached_pages())
         part = _Part(connection, token)
         stack.callback(_current.reset, _current.set(part))
         yield part
@@ -209,6 +222,13 @@ def _with_whole_body(response: Any) -> Any:
     whole.cookies = response.cookies
     cast(Any, whole)._resource_closers += cast(Any, response)._resource_closers
     return whole
+
+
+def _never_cached(response: Any) -> Any:
+    """For a cache of any make that lies between the view and `Join`."""
+    if isinstance(response, HttpResponseBase):
+        add_never_cache_headers(response)
+    return response
 
 
 def _plain(status: int, text: str) -> HttpResponse:

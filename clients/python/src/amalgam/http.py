@@ -15,6 +15,7 @@ from ._block import Block
 from ._bodies import STREAM_BYTES_MAX, Held
 from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describe, leaves
 from ._exchange import unchecked
+from ._native import raise_for_status
 from ._runtime import running_loop
 from ._token import DIGEST_HEADER, HELLO_PREFIX, RECEIPT_HEADER, TOKEN_HEADER
 from .server import Call, Door
@@ -175,8 +176,7 @@ class _Visit:
             self._task.result()
             # An application stops its body without an error when its client has gone.
             raise Failure("a response was cut short") if self._head else Vetoed(_NO_RESPONSE)
-        if (status := self._status.result()) >= 400:
-            raise (Vetoed if status >= 500 else Rejected)(f"a handler answered {status}")
+        raise_for_status(self._status.result())
 
     async def _listen(self) -> _Message:
         """The application's `receive`."""

@@ -39,6 +39,24 @@ async fn issued_token_commits_only_if_its_own_response_was_received() {
 }
 
 #[tokio::test]
+async fn recalled_token_vetoes_a_success_for_a_rejected_call() {
+    let (fleet, gateway) = start(&[]).await;
+    let (door, socket) = (Door::<Access>::new(), fleet.cluster.socket(2));
+    let serving = door.clone();
+    tokio::spawn(async move { serving.serve(socket, "far", Durability::Recoverable, obey).await });
+    eventually(async || door.is_open()).await;
+    for (status, expected) in [(409, "200"), (200, "409 aborted vetoed")] {
+        let txn = gateway.begin(json!({})).await;
+        let token = &txn.ok("issue-token", json!({})).await["token"];
+        let work = async |_| Err::<(), _>(amalgam::Error::rejected("too few"));
+        door.enter(token.as_str().unwrap(), work).await.unwrap_err();
+        let recall = json!({"token": token, "received": true, "status": status});
+        assert_eq!(summary(&txn.post("recall-token", recall).await), expected);
+        assert_eq!(summary(&txn.post("commit", json!({})).await), expected);
+    }
+}
+
+#[tokio::test]
 async fn commit_recalls_an_unused_token() {
     let (_fleet, gateway) = start(&[]).await;
     let txn = gateway.begin(json!({})).await;

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use amalgam::{Caller, Error, Plan, Result};
+use amalgam::{
+    Caller, Error, Plan, Result,
+    ending::{Received, ResponseStatus},
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use utoipa::ToSchema;
@@ -104,8 +107,8 @@ async fn issue_token(handle: Handle, _: Json<Empty>) -> Response<Token> {
                 _ = issue.send(token);
                 received.await.ok()
             };
-            let digest = |it: &Option<String>| it.clone().unwrap_or_default();
-            txn.carry_with_digest(send, |it, _| it.is_some(), digest).await.map(drop)
+            let read = |it: &Option<Received>| it.clone().unwrap_or_default();
+            txn.carry_with_status(send, |it, _| it.is_some(), read).await.map(drop)
         });
         match issued.await {
             Ok(token) => {
@@ -126,6 +129,10 @@ struct Recall {
     received: bool,
     /// The response's `amalgam-digest` header, if it had one.
     digest: Option<String>,
+    /// The response's HTTP status. The transaction is vetoed if that does not say how the callee's handler has ended.
+    status: Option<u16>,
+    /// With `status`, for gRPC: the response's `grpc-status`.
+    grpc_status: Option<u8>,
 }
 
 /// End a token's request. Use the response only after this succeeds.
@@ -138,8 +145,10 @@ async fn recall_token(handle: Handle, Json(it): Json<Recall>) -> Response<Empty>
         let IssuedToken { receipt, recalled } = session
             .take_token(&it.token)
             .ok_or_else(|| Error::Refused("this handle has no such token".into()))?;
+        let grpc_code = it.grpc_status.map(|code| code.to_string());
+        let status = it.status.map(|http| ResponseStatus { http, grpc_code });
         match it.received {
-            true => _ = receipt.send(it.digest.unwrap_or_default()),
+            true => _ = receipt.send(Received { digest: it.digest.unwrap_or_default(), status }),
             false => drop(receipt),
         }
         recalled.await.map_err(Error::veto)?.map(|()| Empty {})

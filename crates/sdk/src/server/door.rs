@@ -23,9 +23,9 @@ use super::{Afterword, Handlers, keep_connected};
 use crate::{
     Caller, Error, Result,
     caller::call_is_over,
+    ending::Issuer,
     link::{Link, Socket, lock, unexpected},
     owner::Deadline,
-    token::expects_digest,
 };
 
 /// A way into a server for work that comes with a token instead of a call. Clones are cheap.
@@ -47,6 +47,7 @@ pub(crate) struct Witness {
     /// Takes the abort, if the reply is one.
     pub replied: oneshot::Sender<Option<Abort>>,
     pub confirms: Confirms,
+    pub issuer: Issuer,
 }
 
 /// Whether a visitor confirms before it replies. No run after a rollback of its machine can then do so too.
@@ -105,8 +106,10 @@ impl<T> Door<T> {
         R: Send + 'static,
         F: Future<Output = Result<R>> + Send + 'static,
     {
-        let confirms =
-            if expects_digest(token) { Confirms::WithoutDigest } else { Confirms::Always };
+        let confirms = match Issuer::of(token) {
+            Issuer::ComparesNothing => Confirms::Always,
+            _ => Confirms::WithoutDigest,
+        };
         self.visit(token, confirms, work).await
     }
 
@@ -135,7 +138,8 @@ impl<T> Door<T> {
         let (tag, admitted) = visitors.link.expect(None);
         lock(&visitors.waiting).insert(tag, Box::new(work));
         let (witness, replied) = oneshot::channel();
-        lock(&visitors.witnesses).insert(tag, Witness { replied: witness, confirms });
+        let witness = Witness { replied: witness, confirms, issuer: Issuer::of(token) };
+        lock(&visitors.witnesses).insert(tag, witness);
         let _leaving = Leaving { visitors: &visitors, tag };
         visitors.link.send(Redeem { tag, token: token.to_owned() });
         match admitted.await? {

@@ -91,10 +91,13 @@ impl<'a> Handlers<'a> {
             let is_rejected = matches!(answer, Answer::Rejected(_));
             let changed_nothing =
                 (is_rejected || is_known && !caller.has_changed()).then_some(true);
-            // A bearer's rejection is in its response. The daemon needs only the digest of that.
-            let answer = match (caller.take_digest(), answer) {
-                (Some(digest), Answer::Reply(_) | Answer::Rejected(_)) => Answer::Reply(digest),
-                (_, answer) => answer,
+            // A bearer's reply, or its reason for a rejection, is in its response.
+            let answer = match (caller.take_digest(), answer, &witness) {
+                (digest, Answer::Rejected(_), Some(witness)) => {
+                    Answer::Reply(witness.issuer.rejection(&digest.unwrap_or_default()))
+                }
+                (Some(digest), Answer::Reply(_), _) => Answer::Reply(digest),
+                (_, answer, _) => answer,
             };
             let abort =
                 if let Answer::Aborted(abort) = &answer { Some(abort.clone()) } else { None };

@@ -74,13 +74,19 @@ class Door(Generic[T]):
     async def enter(self, token: str, work: Callable[[T], Awaitable[None]]) -> None:
         """Redeems a token, and runs `work` as a handler: what that raises goes to the daemon.
 
-        This raises `Refused` if the token is no good, and `Aborted` or `Disconnected` if it cannot
-        be checked now, or if the run cannot be confirmed. Only if it returns, answer with the
-        receipt, and with what `work` got from `Call.digest_response`.
-        """
-        await self._enter(token, lambda _, given: awaited("work", work(given)))
+        If this returns, answer with the receipt, and with what `work` got from
+        `Call.digest_response`. The caller hears of an abort from its daemon. But only the answer
+        can tell it of a rejection, so this raises that: send both with an answer that says so.
 
-    async def _enter(self, token: str, work: Callable[[Call, T], Awaitable[None]]) -> None:
+        After any other error send no receipt. That is `Refused` if the token is no good, and
+        `Aborted` or `Disconnected` if it cannot be checked now, or the run cannot be confirmed.
+        """
+        if rejection := await self._enter(token, lambda _, given: awaited("work", work(given))):
+            raise rejection
+
+    async def _enter(
+        self, token: str, work: Callable[[Call, T], Awaitable[None]]
+    ) -> Rejected | None:
         self._move_to_this_loop()
         try:
             async with asyncio.timeout(_OPENING_PATIENCE_S):
@@ -93,7 +99,7 @@ class Door(Generic[T]):
             await self._run(session, call, lambda given: work(call, given))
             return b""
 
-        await session.enter(token, handle)
+        return await session.enter(token, handle)
 
 
 @dataclass(frozen=True)

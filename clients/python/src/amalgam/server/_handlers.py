@@ -21,7 +21,7 @@ from .._errors import (
 )
 from .._id import TxnId, id_from_wire, id_to_wire
 from .._link import Link, answer, within_limit
-from .._token import expects_digest
+from .._native import expects_digest, rejection_for
 from .._wire import local_pb2 as local
 from .._wire import txn_pb2
 from ._call import Call
@@ -44,6 +44,7 @@ class _Visitor:
     task: asyncio.Task[None] | None = None
     #: Why no response may leave: another run may count, from before a rollback of this machine.
     doubt: Aborted | None = None
+    rejection: Rejected | None = None
 
 
 class Handlers(abc.ABC):
@@ -61,8 +62,11 @@ class Handlers(abc.ABC):
         #: The tasks that await an `async def end`, or their turn to call it, oldest first.
         self._endings: dict[asyncio.Task[None], None] = {}
 
-    async def enter(self, token: str, work: Work) -> None:
-        """Runs `work` as the handler of a token's call. Raises if no receipt may be sent."""
+    async def enter(self, token: str, work: Work) -> Rejected | None:
+        """Runs `work` as the handler of a token's call, and returns its rejection, if any.
+
+        Raises if no receipt may be sent.
+        """
         redeem = local.Redeem(token=token)
         asked = self._link.ask(redeem)
         self._visitors[redeem.tag] = _Visitor(work, token)
@@ -75,6 +79,7 @@ class Handlers(abc.ABC):
         await asyncio.wait([visitor.task])
         if visitor.doubt or visitor.task.cancelled():
             raise visitor.doubt or Failure("a request was cut short")
+        return visitor.rejection
 
     def take(self, notice: Any) -> None:
         try:
@@ -209,6 +214,9 @@ class Handlers(abc.ABC):
         if visitor and not (call._digest and expects_digest(visitor.token)):
             visitor.doubt = await self._confirm_run(call, outcome)
             outcome = visitor.doubt or outcome
+        if visitor and isinstance(outcome, Rejected):
+            visitor.rejection = outcome
+            call._digest = rejection_for(visitor.token, call._digest or b"")
         self._send_reply(call, number, outcome)
         if visitor and isinstance(outcome, Aborted):
             await self._wait_until_heard(call)
@@ -243,7 +251,7 @@ def result_of(
     elif isinstance(outcome, Aborted):
         result = txn_pb2.CallResult(aborted=abort_to_wire(outcome))
     elif call._digest:
-        # A bearer's rejection is in its response. The daemon needs only the digest of that.
+        # A bearer's reason is in its response. Its digest says that it is a rejection.
         result = txn_pb2.CallResult(reply=call._digest, changed_nothing=True)
     else:
         result = txn_pb2.CallResult(rejected=describe(outcome))

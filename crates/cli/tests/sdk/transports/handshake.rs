@@ -34,7 +34,7 @@ async fn order(
             Ok::<_, BoxError>(response.body(Body::empty())?)
         }
     });
-    let request = Request::post("http://shop.invalid/freight.Shop/Order")
+    let request = Request::post("http://shop.invalid/freight.Shop/Order?n=1")
         .header("content-type", kind)
         .header("content-length", 3)
         .header("authorization", "secret");
@@ -54,13 +54,17 @@ async fn order(
 #[tokio::test]
 async fn an_http_service_without_the_middleware_is_sent_no_work() {
     let fleet = Fleet::start(&[]).await;
-    let hello = vec!["OPTIONS http://shop.invalid/freight.Shop/Order 0".to_owned()];
+    let hello = ["", "?n=1"].map(|query| {
+        format!("OPTIONS http://shop.invalid/freight.Shop/Order/.amalgam-hello{query} 0")
+    });
     for status in [200, 204, 307, 401, 403, 404, 405, 429, 500, 501, 502, 503] {
         let goes_on = matches!(status, 401 | 429 | 502 | 503);
-        assert_eq!(order(&fleet, "text/plain", status, ("a", "b")).await, (hello.clone(), goes_on));
+        // The query is sent only if it may hold a login that is wanted.
+        let seen = hello[..if matches!(status, 401 | 403) { 2 } else { 1 }].to_vec();
+        assert_eq!(order(&fleet, "text/plain", status, ("a", "b")).await, (seen, goes_on));
     }
     let cached = (RECEIPT_HEADER, "hello-0000000000000000");
-    assert_eq!(order(&fleet, "text/plain", 204, cached).await, (hello, false));
+    assert_eq!(order(&fleet, "text/plain", 204, cached).await, (hello[..1].to_vec(), false));
 }
 
 #[tokio::test]
