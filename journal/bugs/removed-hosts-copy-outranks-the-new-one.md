@@ -15,7 +15,7 @@ A claim asks no removed host, so the numbers of the copies began again at 1. Cut
 A copy that begins empty skips 2^32 numbers for each change that the map had at the operator's consent, beyond the highest that is known to be outdated.
 
 ## What it costs
-Nothing in speed. A restore starts the count of changes again. So a service that begins empty both before and after one can still fall behind a host that was removed between those losses.
+Nothing in speed. A restore starts the count of changes again, which at first let the numbers fall behind once more. So a restore and a rescue now carry the highest number into the new map, and each leap begins there.
 
 ## Tests
-`a_service_that_has_begun_empty_outranks_the_copy_of_a_removed_host`.
+`a_service_that_has_begun_empty_outranks_the_copy_of_a_removed_host`, and the model in `crates/core/tests/lost_copies.rs`, which fails if the number is not carried.

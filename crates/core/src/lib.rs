@@ -27,7 +27,7 @@ mod stopping;
 mod txn;
 
 pub use amalgam_replica::{
-    Config, Descent, Fatal, Outbox, Output, Placement, Seal, Service, Site, State, copysets,
+    Config, Descent, Fatal, Fate, Outbox, Output, Placement, Seal, Service, Site, State, copysets,
     deadlock, ledger, log, replica,
 };
 use amalgam_replica::{hedge, room};

@@ -5,7 +5,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use amalgam_wire::{
-    Abort, Identity, Reason, STORE_REQUEST_PREFIX, Style,
+    Abort, HostId, Identity, Reason, STORE_REQUEST_PREFIX, Style,
+    record::ServiceCopy,
     store::{StoreRequest, store_request::Kind},
 };
 use prost::Message;
@@ -16,6 +17,9 @@ use crate::{
     context::TxnContext,
     servers::{Duty, Server},
 };
+
+/// What root and the daemon's user are called, on every host.
+pub const TRUSTED: &str = "root";
 
 /// A local process, as the driver has seen it.
 #[derive(Clone)]
@@ -33,6 +37,17 @@ pub struct Client {
 pub struct Callers {
     /// Whether each may write. Of those that match a caller, the narrowest counts, and of equals the stricter.
     pub entries: Vec<(Users, bool)>,
+    /// The same on all hosts whose configs have the same entries.
+    pub digest: u64,
+}
+
+/// What a host's config says of who may call its servers.
+#[derive(Clone, Debug, Default)]
+pub struct Lists {
+    /// By the name of a server, or of its service. One that has no entry is open to all.
+    pub by_name: BTreeMap<String, Callers>,
+    /// The config was made without knowing the host's own, so any list may be missing.
+    pub are_unknown: bool,
 }
 
 /// Some users of any host.
@@ -40,8 +55,9 @@ pub struct Callers {
 pub enum Users {
     /// The one with this name.
     Named(String),
-    /// The one with this number.
-    Numbered(u32),
+    /// The one with this number, and with the name that it has on this machine, if any. Another machine may have given
+    /// the number to somebody else.
+    Numbered(u32, Option<String>),
     /// Those with these names.
     Group(Vec<String>),
     /// All whose hosts say who they are.
@@ -50,11 +66,15 @@ pub enum Users {
 
 impl Users {
     /// If they include this one: how wide they are.
-    fn width_around(&self, who: &Identity) -> Option<u8> {
+    fn width_around(&self, who: &Identity, host: HostId) -> Option<u8> {
         let is_called = |name: &String| !name.is_empty() && *name == who.user;
         match self {
             Self::Named(name) => is_called(name).then_some(0),
-            Self::Numbered(uid) => (*uid == who.uid).then_some(0),
+            Self::Numbered(uid, name) => {
+                let is_alike =
+                    who.host == host || who.user == TRUSTED || name.as_ref().is_none_or(is_called);
+                (*uid == who.uid && is_alike).then_some(0)
+            }
             Self::Group(names) => names.iter().any(is_called).then_some(1),
             Self::All => Some(2),
         }
@@ -62,20 +82,78 @@ impl Users {
 }
 
 impl Callers {
-    /// None if it may not call at all.
-    pub fn may_write(&self, who: &Identity) -> Option<bool> {
+    /// By the list of this host. None if it may not call at all.
+    pub fn may_write(&self, who: &Identity, host: HostId) -> Option<bool> {
         let matches = self.entries.iter();
         let matches =
-            matches.filter_map(|(users, writes)| Some((users.width_around(who)?, *writes)));
+            matches.filter_map(|(users, writes)| Some((users.width_around(who, host)?, *writes)));
         matches.min().map(|(_, writes)| writes)
+    }
+}
+
+impl Lists {
+    /// Fails if the server and its service each have a list, and those differ.
+    pub fn check_names(&self, server: &str, service: &str) -> Result<(), String> {
+        match self.by_name.get(server).zip(self.by_name.get(service)) {
+            Some((one, other)) if one.digest != other.digest => Err(format!(
+                "[access.calls.{server}] and [access.calls.{service}] are two lists for one service: \
+                 delete one, and reload"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// The list of this server, with the name under which it stands.
+    pub(crate) fn of(&self, config: &Config, server: &str) -> Option<(&String, &Callers)> {
+        if self.by_name.is_empty() || server.is_empty() {
+            return None;
+        }
+        self.by_name.get_key_value(server).or_else(|| {
+            self.by_name.get_key_value(&config.placement.service_at(config.host, server)?.name)
+        })
+    }
+
+    /// Why this host must veto every call to the server, if it serves this copy of it. Calls, failover and the
+    /// operator's commands all go by this.
+    pub(crate) fn closure(
+        &self,
+        config: &Config,
+        server: &str,
+        copy: Option<&ServiceCopy>,
+    ) -> Option<String> {
+        let host = config.host;
+        if self.are_unknown && !server.is_empty() {
+            return Some(format!(
+                "the config of host {host} was lost, and may have listed the callers of {server:?}: put its \
+                 [access.calls] right, delete access.calls_are_unknown, and reload"
+            ));
+        }
+        if self.by_name.len() > 1
+            && let Some(service) = config.placement.service_at(host, server)
+            && let Err(why) = self.check_names(server, &service.name)
+        {
+            return Some(format!("on host {host}, {why}"));
+        }
+        let other = copy?.callers_listed_on.filter(|&it| it != host)?;
+        match self.of(config, server) {
+            None => Some(format!(
+                "host {other} has served {server:?} with a list of callers, and host {host} has none: \
+                 copy [access.calls.{server}] there, and reload"
+            )),
+            Some((name, own)) => (copy?.callers_digest? != own.digest).then(|| {
+                format!(
+                    "host {other} has served {server:?} with other callers than host {host} lists: \
+                     make [access.calls.{name}] the same on both, and reload"
+                )
+            }),
+        }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Rights {
     clients: FxHashMap<SessionId, Client>,
-    /// By the name of a server, or of its service. One that has no entry is open to all.
-    pub callers: BTreeMap<String, Callers>,
+    pub lists: Lists,
 }
 
 impl Rights {
@@ -91,16 +169,6 @@ impl Rights {
         self.clients.get(&session.connection())
     }
 
-    /// Who may call this server, with the name under which they are listed.
-    pub fn callers_of(&self, config: &Config, server: &str) -> Option<(&String, &Callers)> {
-        if self.callers.is_empty() || server.is_empty() {
-            return None;
-        }
-        self.callers.get_key_value(server).or_else(|| {
-            self.callers.get_key_value(&config.placement.service_at(config.host, server)?.name)
-        })
-    }
-
     /// Says whether a call is read-only, as it may already be, or why it must not reach the server.
     pub fn judge(
         &self,
@@ -111,17 +179,12 @@ impl Rights {
     ) -> Result<bool, Abort> {
         let (name, host) = (&server.name, cx.config.host);
         let veto = |why: String| Err(Abort::new(Reason::Vetoed, why));
-        let may_write = match (self.callers_of(cx.config, name), caller) {
-            (None, _) if server.duty == Duty::Plain => true,
-            (None, _) => match cx.log.ledger().copy(name).and_then(|it| it.callers_listed_on) {
-                Some(other) if other != host => {
-                    return veto(format!(
-                        "{name:?} has moved from host {other}, which lists its callers, to host {host}, \
-                         which does not: copy [access.calls.{name}] there, and reload"
-                    ));
-                }
-                _ => true,
-            },
+        let copy = (server.duty != Duty::Plain).then(|| cx.log.ledger().copy(name)).flatten();
+        if let Some(why) = self.lists.closure(cx.config, name, copy) {
+            return veto(why);
+        }
+        let may_write = match (self.lists.of(cx.config, name), caller) {
+            (None, _) => true,
             (Some(_), None) => {
                 return veto(format!(
                     "{name:?} on host {host} lists its callers, and this call does not say whose it is: \
@@ -131,7 +194,7 @@ impl Rights {
             (Some(_), Some(who)) if self.is_own(server, who) || is_for_admins(server, payload) => {
                 true
             }
-            (Some((listed, callers)), Some(who)) => match callers.may_write(who) {
+            (Some((listed, callers)), Some(who)) => match callers.may_write(who, host) {
                 Some(may_write) => may_write,
                 None => {
                     return veto(format!(

@@ -70,18 +70,44 @@ impl HostConfig {
         }
     }
 
-    /// Shows each frame in order, up to the end or to damage, which it returns.
+    /// Shows each frame once and in order, up to the end or to damage, which it returns.
     pub fn read_log(&self, visit: impl FnMut(Location, Bytes)) -> Result<Option<String>> {
-        let storage = &mut ReadOnly::new(&self.log);
-        Ok(match SharedLog::recover(&self.core()?, storage, Start::Floor, visit)?.1 {
-            Condition::Damaged(why) => Some(why),
-            Condition::Empty | Condition::Sound => None,
+        let core = self.core()?;
+        read_past_writes(visit, |visit| {
+            let storage = &mut ReadOnly::new(&self.log);
+            Ok(match SharedLog::recover(&core, storage, Start::Floor, visit)?.1 {
+                Condition::Damaged(why) => Some(why),
+                Condition::Empty | Condition::Sound => None,
+            })
         })
     }
 
     fn core(&self) -> Result<Config> {
         let name = certificate::fingerprint(&certificate::read(&self.tls.authority)?);
         Ok(self.settings.core_config(name, self.host, self.cluster.placement()))
+    }
+}
+
+/// A running daemon can make the log's end look damaged, or delete a file before it is read. That never happens twice at
+/// the same place, so this reads again, and goes on where it was.
+fn read_past_writes(
+    mut visit: impl FnMut(Location, Bytes),
+    mut read: impl FnMut(&mut dyn FnMut(Location, Bytes)) -> Result<Option<String>>,
+) -> Result<Option<String>> {
+    let (mut shown, mut last_trouble) = (None, None);
+    loop {
+        let ending = read(&mut |location, frame| {
+            if shown < Some(location) {
+                shown = Some(location);
+                visit(location, frame);
+            }
+        });
+        let why = ending.as_ref().map_or_else(|error| Some(error.to_string()), Clone::clone);
+        let trouble = why.map(|it| (shown, it));
+        if trouble.is_none() || trouble == last_trouble {
+            return ending;
+        }
+        last_trouble = trouble;
     }
 }
 
@@ -129,4 +155,24 @@ impl Storage for ReadOnly {
     fn sync(&mut self, _: u64) -> io::Result<()> {
         Ok(())
     }
+}
+
+#[test]
+fn a_log_that_is_being_written_is_shown_whole_and_only_lasting_damage_counts() {
+    let dump = |readings: &[(u32, bool)]| {
+        let (mut shown, mut readings) = (Vec::new(), readings.iter());
+        let damage = read_past_writes(
+            |at, _| shown.push(at.offset),
+            |visit| {
+                let &(frames, is_torn) = readings.next().unwrap();
+                (0..frames).for_each(|offset| {
+                    visit(Location { offset, ..Location::default() }, Bytes::new())
+                });
+                Ok(is_torn.then(|| "a torn frame".into()))
+            },
+        );
+        (shown, damage.unwrap().is_some())
+    };
+    assert_eq!(dump(&[(1, true), (2, true), (3, false)]), (vec![0, 1, 2], false));
+    assert_eq!(dump(&[(2, true), (2, true)]), (vec![0, 1], true));
 }

@@ -7,11 +7,14 @@
 //! without which it can serve no call anyway, and then more and more others. The fleet's majority is
 //! for a host whose rosters are so old that most members of each are gone. The operator's map will do
 //! as well, for the commands that mend a group which has no majority.
+//!
+//! A thief with several removed keys may be such a majority, and need only answer first. So a host that
+//! believes none of its guardians, as after a start, gives its whole group a second to answer.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    mem,
+    iter, mem,
     time::Duration,
 };
 
@@ -26,6 +29,9 @@ const HELD_BYTES_MAX: usize = 4 << 20;
 
 /// One look at the maps does for the links of this long afterwards, so a crowd of them costs little.
 const RECENT: Duration = Duration::from_secs(1);
+
+/// How long it waits for the rest of its own group, once it has only a majority.
+const WAIT_FOR_ALL: Duration = Duration::from_secs(1);
 
 /// The wait before it asks again, and more widely. It doubles twice.
 const RETRY: Duration = Duration::from_millis(200);
@@ -59,6 +65,9 @@ struct Round {
     shown_by: BTreeSet<HostId>,
     /// How many those were when it last looked for a majority among them.
     counted: usize,
+    has_majority: bool,
+    /// Until then only its whole group will do.
+    wants_all_until: Option<Time>,
     retry: Duration,
     retry_at: Time,
     retries: u32,
@@ -81,7 +90,8 @@ impl Quarantine {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.round.as_ref().map(|round| round.retry_at)
+        let round = self.round.as_ref()?;
+        Some(round.wants_all_until.map_or(round.retry_at, |it| it.min(round.retry_at)))
     }
 
     /// Takes the messages of new links out of a turn's inputs, and puts back those that may now be
@@ -104,8 +114,13 @@ impl Quarantine {
             let is_wide_start =
                 self.is_current_until.is_none() && relays::is_wide(cluster.hosts.len() as u32);
             let retry = if is_wide_start { RETRY_AT_A_WIDE_START } else { RETRY };
-            let round = self.round.get_or_insert_with(|| Round::new(self.host, now, retry));
-            if round.has_majority(cluster, replicas) {
+            let own = replicas.roster(self.host).map(|it| it.members).unwrap_or_default();
+            let round = self.round.get_or_insert_with(|| {
+                let is_alone = !own.iter().any(|it| self.cleared.contains(it));
+                Round::new(self.host, now, retry, is_alone)
+            });
+            let fleet = iter::once_with(|| cluster.present().collect());
+            if round.has_heard_enough(now, &own, groups(replicas).chain(fleet)) {
                 self.is_current_until = self.is_current_until.max(Some(round.began_at + RECENT));
                 self.round = None;
             } else {
@@ -150,17 +165,34 @@ impl Quarantine {
 }
 
 impl Round {
-    fn new(host: HostId, now: Time, retry: Duration) -> Self {
-        let (asked, shown_by) = (BTreeSet::new(), [host].into());
-        Self { began_at: now, asked, shown_by, counted: 0, retry, retry_at: now, retries: 0 }
+    fn new(host: HostId, now: Time, retry: Duration, wants_all: bool) -> Self {
+        Self {
+            began_at: now,
+            asked: BTreeSet::new(),
+            shown_by: [host].into(),
+            counted: 0,
+            has_majority: false,
+            wants_all_until: wants_all.then_some(now + WAIT_FOR_ALL),
+            retry,
+            retry_at: now,
+            retries: 0,
+        }
     }
 
-    fn has_majority(&mut self, cluster: &Cluster, replicas: &Replicas) -> bool {
+    /// It takes a majority of any of the `groups`.
+    fn has_heard_enough(
+        &mut self,
+        now: Time,
+        own: &[HostId],
+        mut groups: impl Iterator<Item = Vec<HostId>>,
+    ) -> bool {
         let has_news = mem::replace(&mut self.counted, self.shown_by.len()) < self.shown_by.len();
-        let is_shown = |members: Vec<HostId>| {
-            2 * members.iter().filter(|host| self.shown_by.contains(host)).count() > members.len()
-        };
-        has_news && (groups(replicas).any(is_shown) || is_shown(cluster.present().collect()))
+        let shown =
+            |members: &[HostId]| members.iter().filter(|it| self.shown_by.contains(it)).count();
+        self.has_majority =
+            self.has_majority || has_news && groups.any(|it| 2 * shown(&it) > it.len());
+        self.wants_all_until.take_if(|it| *it <= now);
+        self.has_majority && (self.wants_all_until.is_none() || shown(own) == own.len())
     }
 
     /// Its own group at first. Later those that wait too, and each time twice as many other groups.
@@ -206,4 +238,20 @@ impl Round {
 /// The members of each, as far as this host knows.
 fn groups(replicas: &Replicas) -> impl Iterator<Item = Vec<HostId>> {
     (0..).map_while(|group| replicas.roster(group)).map(|roster| roster.members)
+}
+
+#[test]
+fn a_host_that_has_just_started_believes_a_mere_majority_only_after_a_second() {
+    let (own, start) = (vec![0, 1, 2, 3], Time(0));
+    let believes = |has_just_started, shown_by: &[HostId], waited| {
+        let mut round = Round::new(0, start, RETRY, has_just_started);
+        round.shown_by.extend(shown_by);
+        [start, start + waited]
+            .map(|now| round.has_heard_enough(now, &own, iter::once(own.clone())))
+    };
+    assert_eq!(believes(true, &[1, 2], WAIT_FOR_ALL / 2), [false, false]);
+    assert_eq!(believes(true, &[1, 2], WAIT_FOR_ALL), [false, true]);
+    assert_eq!(believes(true, &[1], WAIT_FOR_ALL), [false, false]);
+    assert_eq!(believes(true, &[1, 2, 3], Duration::ZERO), [true, true]);
+    assert_eq!(believes(false, &[1, 2], Duration::ZERO), [true, true]);
 }

@@ -8,25 +8,21 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
 };
 
 use amalgam_wire::{
     HostId,
     fleet::{ReadConfig, ReadWardConfig},
 };
-use anyhow::{Error, Result, ensure};
+use anyhow::{Error, Result, bail, ensure};
 use serde::Serialize;
 use toml::Value;
 
 use super::Fleet;
 use amalgam_daemon::{
-    Address, Member,
-    setup::{Options, options::Consensus},
+    Address,
+    setup::{Found, Options, Traces, latest_loaded, options::Consensus},
 };
-
-/// The options for a new directory, and in words where they come from and what they lack.
-type Inheritance = (Options, String);
 
 /// By host, with the text that they come from.
 type Configs = BTreeMap<HostId, (Options, String)>;
@@ -92,7 +88,7 @@ impl Fleet {
     fn keys_changed_without(&self, host: HostId, now: &Configs) -> BTreeSet<String> {
         let noted = fs::read_to_string(self.outdated_note(host)).unwrap_or_default();
         let mut changed = BTreeSet::from_iter(noted.lines().map(String::from));
-        let kept = |host| Some(Options::read(&self.kept_config(host)?).ok()?.0.by_key());
+        let kept = |host| Some(self.kept_configs(host).next()?.0.by_key());
         let Some(own) = kept(host) else { return changed };
         let before = Vec::from_iter(now.keys().filter_map(|&other| kept(other)));
         let now = Vec::from_iter(now.values().map(|(options, _)| options.by_key()));
@@ -110,36 +106,39 @@ impl Fleet {
         self.layout.config_copy(host).with_extension("outdated")
     }
 
-    /// The newer of the two files here that may hold a host's config.
-    pub(super) fn kept_config(&self, host: HostId) -> Option<PathBuf> {
-        newest([self.layout.config(host), self.layout.config_copy(host)])
+    /// The files here that may hold a host's config: the copy that a command has fetched, and that from which it began.
+    fn kept_configs(&self, host: HostId) -> impl Iterator<Item = Found> + use<> {
+        let paths = [self.layout.config_copy(host), self.layout.config(host)];
+        paths.into_iter().filter_map(|it| Options::read(&it).ok())
     }
 
-    /// Fetches the config that a host has last loaded from its guardians, unless the copy here is the same or later.
-    fn guarded_config(&self, ward: HostId) -> Result<Option<PathBuf>> {
-        let members = self.group(ward).map_or(Vec::new(), |it| it.members);
+    /// What is left of the config of a host that gives none. A config grants rights, so one stolen key must not be able
+    /// to dictate it. If only one guardian has the latest, this does without the guardians, and gives a file with that.
+    pub(super) fn traces(
+        &self,
+        host: HostId,
+        fetched: &Fetched,
+    ) -> Result<(Traces, Option<PathBuf>)> {
+        let members = self.group(host).map_or(Vec::new(), |it| it.members);
         let guardians = self.answering().filter(|it| members.contains(it));
-        let replies = self.tell(guardians.map(|it| (it, Some(ReadWardConfig { ward }.into()))));
-        let copies = Vec::from_iter(replies.values().flatten().filter_map(|reply| {
-            let (loaded_at, text) = reply.answer.remark.as_ref()?.split_once('\n')?;
-            Some((UNIX_EPOCH + Duration::from_micros(loaded_at.parse().ok()?), text))
-        }));
-        let Some(&(loaded_at, text)) = copies.iter().max() else { return Ok(None) };
-        if let Some(kept) = self.kept_config(ward)
-            && (kept.metadata()?.modified()? > loaded_at || fs::read(kept)? == text.as_bytes())
-        {
-            return Ok(None);
+        let replies =
+            self.tell(guardians.map(|it| (it, Some(ReadWardConfig { ward: host }.into()))));
+        let files = Vec::from_iter(replies.into_values().filter_map(|it| it.ok()?.answer.remark));
+        let mut traces = Traces {
+            copies: self.kept_configs(host).collect(),
+            has_log: self.replicas().any(|(_, it)| it.group == host && it.index > 0),
+            has_other_users: fetched.configs.values().any(|(it, _)| it.has_access()),
+            ..Traces::default()
+        };
+        let Some((text, guardians)) = latest_loaded(&files) else { return Ok((traces, None)) };
+        let loaded = Options::of_guardians(text)?;
+        if guardians > 1 || traces.copies.iter().any(|(it, _)| it.by_key() == loaded.0.by_key()) {
+            traces.loaded = Some(loaded);
+            return Ok((traces, None));
         }
-        let path = self.layout.config_copy(ward).with_extension("guarded.toml");
+        let path = self.layout.config_copy(host).with_extension("guarded.toml");
         self.keep(&path, text);
-        // A config grants rights, so one stolen key must not be able to dictate it.
-        ensure!(
-            copies.iter().filter(|it| it.1 == text).count() > 1,
-            "only one guardian says that host {ward} has last loaded {}. Nothing was changed. Check \
-             that file, and name it or another with --config",
-            path.display()
-        );
-        Ok(Some(path))
+        Ok((traces, Some(path)))
     }
 
     /// For a host that moves to `address`. It fails if the host's config is in doubt.
@@ -148,18 +147,32 @@ impl Fleet {
         host: HostId,
         address: &Address,
         given: Option<&Path>,
-    ) -> Result<Inheritance> {
+    ) -> Result<Found> {
         let (own, member) = (self.layout.config(host), &self.cluster.hosts[host as usize]);
-        let has_run_here = own.with_file_name("machine").exists() && own.exists();
-        if let Some(path) = given.or(has_run_here.then_some(&own)) {
-            return from_file(path, member, address);
+        let moved = |(options, account): Found| (options.moved(member, address), account);
+        if let Some(path) = given {
+            return Options::read(path).map(moved);
         }
         let fetched = self.fetch_configs();
+        let (mut traces, unconfirmed) = self.traces(host, &fetched)?;
+        if let Some(path) = unconfirmed {
+            bail!(
+                "only one guardian says that host {host} has last loaded {}. Nothing was changed. Check \
+                 that file, and name it or another with --config",
+                path.display()
+            );
+        }
+        if own.with_file_name("machine").exists() && own.exists() {
+            // The host has run in this directory.
+            (traces.own, traces.copies) = (Some(Options::read(&own)?), Vec::new());
+        }
+        let (is_own, has_trace) =
+            (traces.own.is_some(), traces.loaded.is_some() || !traces.copies.is_empty());
         let others = self.consensus(&fetched, Some(host), address);
         let advice = "Nothing was changed. Name the amalgam.toml to take its options from with \
                       --config; there are copies of the hosts' in";
         let copies = self.layout.config_copy(host).with_file_name("");
-        let Some(path) = self.guarded_config(host)?.or_else(|| self.kept_config(host)) else {
+        let found = traces.into_config(|| {
             let disputed = others.disputed.iter().filter(|key| !Options::is_address(key));
             let disputed = Vec::from_iter(disputed.cloned());
             ensure!(
@@ -169,9 +182,12 @@ impl Fleet {
                 disputed.join(", "),
                 copies.display()
             );
-            return Ok(others.into_options());
-        };
-        let (copy, account) = from_file(&path, member, address)?;
+            Ok(others.clone().into_options())
+        })?;
+        if is_own || !has_trace {
+            return Ok(if is_own { moved(found) } else { found });
+        }
+        let (copy, account) = moved(found);
         let (has, lacks) = (copy.by_key(), others.agreed.by_key());
         let differs = |(key, value): &(&String, &Value)| match has.get(*key) {
             Some(own) => own != *value && !Options::is_address(key),
@@ -187,8 +203,7 @@ impl Fleet {
         let outdated = Vec::from_iter(outdated.into_iter().cloned());
         ensure!(
             outdated.is_empty(),
-            "{} may be out of date: all other hosts have something else for {}. {advice} {}",
-            path.display(),
+            "the config of host {host} may be out of date: all other hosts have something else for {}. {advice} {}",
             outdated.join(", "),
             copies.display()
         );
@@ -197,11 +212,7 @@ impl Fleet {
     }
 
     /// For a host that is new to the fleet.
-    pub(super) fn first_options(
-        &self,
-        address: &Address,
-        given: Option<&Path>,
-    ) -> Result<Inheritance> {
+    pub(super) fn first_options(&self, address: &Address, given: Option<&Path>) -> Result<Found> {
         match given {
             Some(path) => Options::read(path),
             None => Ok(self.consensus(&self.fetch_configs(), None, address).into_options()),
@@ -234,14 +245,4 @@ impl Fleet {
         all.retain(|_, values| values.len() > 1);
         all.into_iter().map(|(setting, values)| Difference { setting, values }).collect()
     }
-}
-
-fn from_file(path: &Path, old: &Member, new: &Address) -> Result<Inheritance> {
-    Options::read(path).map(|(options, account)| (options.moved(old, new), account))
-}
-
-/// Of those that exist.
-fn newest(paths: [PathBuf; 2]) -> Option<PathBuf> {
-    let dated = paths.into_iter().filter_map(|it| Some((it.metadata().ok()?.modified().ok()?, it)));
-    dated.max().map(|(_, path)| path)
 }

@@ -19,6 +19,9 @@ pub struct ServiceView {
     pub server: String,
     /// Where it takes calls.
     pub host: Option<HostId>,
+    /// Why that host vetoes every call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub closure: Option<String>,
     /// The other hosts that may run it, in the order in which they take over.
     pub standbys: Vec<StandbyView>,
 }
@@ -37,6 +40,9 @@ pub struct StandbyView {
 impl ServiceView {
     /// Why it takes no calls.
     pub fn outage(&self) -> Option<String> {
+        if let Some(why) = &self.closure {
+            return Some(format!("the service {} vetoes every call: {why}", self.name));
+        }
         let hosts = self.standbys.iter().map(|it| format!("host {}: {}", it.host, it.standing));
         let hosts = Vec::from_iter(hosts).join("; ");
         self.host.is_none().then(|| format!("no host runs the service {} ({hosts})", self.name))
@@ -105,10 +111,17 @@ impl Fleet {
     }
 
     pub(super) fn service_view(&self, service: &Service) -> ServiceView {
-        let host = self.owner(service).map(|(host, _)| host);
+        let owner = self.owner(service);
+        let (host, closure) = (owner.map(|it| it.0), owner.and_then(|it| it.1.closure.clone()));
         let standbys = service.candidates.iter().filter(|&&it| Some(it) != host);
         let standbys = standbys.map(|&it| self.standby_view(service, it)).collect();
-        ServiceView { name: service.name.clone(), server: service.server.clone(), host, standbys }
+        ServiceView {
+            name: service.name.clone(),
+            server: service.server.clone(),
+            host,
+            closure,
+            standbys,
+        }
     }
 
     pub(super) fn standby_view(&self, service: &Service, host: HostId) -> StandbyView {

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use amalgam_core::{Service, replica::was_refounded_since};
+use amalgam_core::{Service, replica::last_resort_epoch};
 use amalgam_wire::{
     HostId, NAME_BYTES_MAX,
     fleet::{CheckCandidate, NameService, State, TakeService},
@@ -18,6 +18,8 @@ use super::{Fleet, Removal, StandbyView, list};
 const CANDIDATES_MAX: usize = 5;
 /// With fewer, the guardians of a dead host cannot answer for it.
 const REPLICAS_MIN: usize = 3;
+/// The protocol from which a service can be retired.
+const RETIRE_SINCE: u32 = 13;
 /// A move fails once a host has named an obstacle for so long.
 const OBSTACLE_TIME: Duration = Duration::from_secs(10);
 
@@ -46,16 +48,7 @@ impl Fleet {
             let service = match fleet.service(name) {
                 Ok(it) if it.server == server && it.hosts.contains(&host) => it,
                 Ok(it) => bail!("{name} is already the name of {}@{}", it.server, it.first),
-                Err(_) => Service {
-                    name: name.into(),
-                    server: server.into(),
-                    first: host,
-                    candidates: Vec::new(),
-                    hosts: Vec::new(),
-                    given_up_after: None,
-                    given_up_at: 0,
-                    outdated: None,
-                },
+                Err(_) => Service::new(name, server, host),
             };
             Ok((service, [&[host], standbys].concat()))
         })
@@ -63,9 +56,14 @@ impl Fleet {
 
     /// Returns once the service takes calls on that host, which becomes a candidate if it was none.
     pub fn move_service(&mut self, name: &str, to: HostId) -> Result<()> {
-        let is_listed = self.service(name)?.candidates.contains(&to);
+        let service = self.service(name)?;
         self.ensure_destination(to)?;
-        if !is_listed {
+        ensure!(
+            !self.is_in_doubt(&service) || self.owner(&service).is_some_and(|(host, _)| host == to),
+            "{name} cannot move, since its newest copy may have been lost with a log. Add \
+             --accept-data-loss, which gives up nothing if the service still runs"
+        );
+        if !service.candidates.contains(&to) {
             self.set_candidates(name, |fleet| {
                 let service = fleet.service(name)?;
                 let others = service.candidates.iter().copied().filter(|&it| it != to);
@@ -110,7 +108,7 @@ impl Fleet {
         self.ensure_destination(to)?;
         self.change(|fleet| {
             let service = fleet.service(name)?;
-            let is_in_doubt = fleet.may_have_lost_a_copy(&service);
+            let is_in_doubt = fleet.is_in_doubt(&service);
             if fleet.holder(&service).is_some() && !is_in_doubt {
                 return Ok(None);
             }
@@ -127,7 +125,6 @@ impl Fleet {
             if newest.is_some_and(|it| {
                 it.is_whole()
                     && !is_in_doubt
-                    && it.number > service.outdated
                     && service.candidates.iter().all(|host| it.candidates.contains(host))
             }) {
                 return Ok(None);
@@ -140,15 +137,46 @@ impl Fleet {
         })
     }
 
-    /// The named services that will not open again before the operator has accepted a loss.
-    pub fn services_in_doubt(&self) -> Vec<String> {
-        let services = self.living_services().into_iter();
-        services.filter(|it| self.may_have_lost_a_copy(it)).map(|it| it.name).collect()
+    /// Ends a service that does not run, for good. Each of its hosts deletes its copy, now or when it is back.
+    pub fn retire_service(&mut self, name: &str) -> Result<()> {
+        ensure!(
+            self.protocol() >= RETIRE_SINCE,
+            "hosts of the previous release cannot retire a named service; finish the upgrade first"
+        );
+        self.change(|fleet| {
+            let service = fleet.service(name)?;
+            let is_running = |&&host: &&HostId| {
+                fleet.service_state(&service, host).is_some_and(|it| it.has_process)
+            };
+            if service.is_retired {
+                return Ok(None);
+            } else if let Some(host) = service.hosts.iter().find(is_running) {
+                bail!("a process of {name} runs on host {host}; stop it first");
+            }
+            Ok(Some(
+                NameService { is_retired: Some(true), ..fleet.naming(&service, Vec::new()) }.into(),
+            ))
+        })?;
+        self.wait(|fleet| {
+            let service = fleet.service(name).ok()?;
+            let has_copy = |&&host: &&HostId| {
+                fleet.service_state(&service, host).is_some_and(|it| it.is_whole())
+            };
+            service
+                .hosts
+                .iter()
+                .find(has_copy)
+                .map(|host| format!("host {host} has yet to delete its copy"))
+        })
     }
 
-    fn may_have_lost_a_copy(&self, service: &Service) -> bool {
-        let mut rosters = service.hosts.iter().filter_map(|host| self.rosters.get(host));
-        rosters.any(|it| was_refounded_since(it, service.given_up_at))
+    /// The named services that will not open again before the operator has accepted a loss.
+    pub fn services_in_doubt(&self) -> Vec<Service> {
+        self.living_services().into_iter().filter(|it| self.is_in_doubt(it)).collect()
+    }
+
+    fn is_in_doubt(&self, service: &Service) -> bool {
+        service.is_in_doubt(|host| self.rosters.get(&host).map_or(0, last_resort_epoch))
     }
 
     /// The named services that a host must give up before it is removed.
@@ -264,8 +292,7 @@ impl Fleet {
             first,
             candidates,
             clock: self.next_number(),
-            given_up_after: None,
-            outdated: None,
+            ..NameService::default()
         }
     }
 
@@ -279,6 +306,7 @@ impl Fleet {
         );
         if !service.hosts.is_empty() {
             let is_alive = self.living_services().iter().any(|it| it.name == *name);
+            ensure!(!service.is_retired, "{name} was retired; choose another name");
             ensure!(is_alive, "{name} was removed with its only host; choose another name");
             let (home, _) = self.home(service).with_context(|| {
                 let outage = self.service_view(service).outage().unwrap_or_default();
@@ -314,9 +342,10 @@ impl Fleet {
                 Some(_) => {}
                 None => {
                     let (is_first, reserves) = (host == naming.first, Some(reserves));
+                    let service = Some(naming.name.clone());
                     self.order(
                         host,
-                        CheckCandidate { server: server.clone(), is_first, reserves },
+                        CheckCandidate { server: server.clone(), is_first, reserves, service },
                     )?;
                 }
             }

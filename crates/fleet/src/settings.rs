@@ -18,7 +18,10 @@ impl Fleet {
         if !word {
             self.ensure_safe_without_word()?;
         }
-        if self.cluster.machines_are_never_rolled_back() != word {
+        // A silent host may be the only one that has an interrupted command's decree. That has the next clock at most.
+        let is_any_silent = self.cluster.present().any(|it| self.reply(it).is_none());
+        let differs = self.cluster.machines_are_never_rolled_back() != word;
+        for _ in 0..if is_any_silent { 2 } else { u32::from(differs) } {
             let signed = self.authority.sign_configure(Configure {
                 clock: self.next_number(),
                 machines_are_never_rolled_back: word,

@@ -4,6 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use amalgam_wire::{HostId, fleet::Reopen, replica::Roster};
 
+use crate::Service;
+
 /// The cluster's map. It only grows, and hosts may hold different versions of it.
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -37,27 +39,6 @@ impl Descent {
     pub fn rescued_in(self) -> Option<u64> {
         Some(self.first_term).filter(|&it| self.restored_in != Some(it))
     }
-}
-
-/// A server that has a name for the whole fleet, and may move between hosts.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Service {
-    /// What callers name it by.
-    pub name: String,
-    /// What its processes attach as, on every host.
-    pub server: String,
-    /// The host that had its records when it was named.
-    pub first: HostId,
-    /// The hosts that the operator wants to be able to run it, in the order in which they take over.
-    pub candidates: Vec<HostId>,
-    /// All that have ever been candidates. On these, the server's name belongs to this service.
-    pub hosts: Vec<HostId>,
-    /// Any copy with a higher number is lost, and the operator has accepted that.
-    pub given_up_after: Option<u64>,
-    /// How many changes the map had when the operator said so, or else named the service. That word covers no later last resort.
-    pub given_up_at: u64,
-    /// The number of a copy that is known to have been superseded by one that is lost.
-    pub outdated: Option<u64>,
 }
 
 /// The authority's word that the map has every true roster which was made before some keys were shut out.

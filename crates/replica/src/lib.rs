@@ -16,7 +16,9 @@ pub mod log;
 mod outbox;
 pub mod replica;
 pub mod room;
+mod service;
 
 pub use amalgam_wire::{SessionId, Time};
-pub use config::{Config, Descent, Placement, Seal, Service, Site, State};
+pub use config::{Config, Descent, Placement, Seal, Site, State};
 pub use outbox::{Fatal, Outbox, Output};
+pub use service::{Fate, Service};

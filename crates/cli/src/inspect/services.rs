@@ -12,10 +12,6 @@ use serde::Serialize;
 use super::survey::{Reach, Survey};
 use crate::text;
 
-/// What to do about one that is missing.
-pub const ADVICE: &str =
-    "Start what is missing. If it is gone for good, run `amalgam retire NAME` on its host.";
-
 #[derive(clap::Args)]
 pub struct Args {
     /// Print JSON
@@ -45,6 +41,9 @@ pub struct Row {
     /// The further processes that wait for its name.
     successors: u32,
     lists_callers: bool,
+    /// Why it takes no calls, or could not take its service over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub why: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -53,6 +52,12 @@ pub enum State {
     Running,
     Starting,
     Standby,
+    /// It is a standby that could not take its service over.
+    Unready,
+    /// It has a process, but its service runs nowhere.
+    Waiting,
+    /// It runs, but its host vetoes every call to it.
+    Closed,
     /// It should run, and has no process.
     Missing,
     /// Its gateway runs, but no handler takes its calls.
@@ -65,8 +70,28 @@ pub enum State {
 
 impl Row {
     pub fn is_missed(&self) -> bool {
-        matches!(self.state, State::Missing | State::Unattended)
+        matches!(self.state, State::Missing | State::Unattended | State::Waiting | State::Closed)
     }
+}
+
+/// What stands in the way of each of these, and what to do about those that are missing. A line for each.
+pub fn advice(rows: &[Row]) -> String {
+    let reasons = rows.iter().filter_map(|it| {
+        let why = it.why.as_ref()?.replace(char::is_control, "?");
+        Some(format!("{} on host {}: {why}.\n", text::name(&it.server), it.host))
+    });
+    let remedies = rows.iter().filter_map(|it| match (it.state, &it.service) {
+        (State::Missing | State::Unattended, None) => Some(
+            "Start what is missing. If it is gone for good, run `amalgam retire NAME` on its host.\n".into(),
+        ),
+        (State::Missing | State::Unattended | State::Waiting, Some(service)) => Some(format!(
+            "The service {0} takes no calls, and `amalgam service list` says why. If it is gone for good, \
+             run `amalgam service retire {0} --delete-its-data`.\n",
+            text::name(service)
+        )),
+        _ => None,
+    });
+    reasons.chain(BTreeSet::from_iter(remedies)).collect()
 }
 
 pub fn run(args: Args) -> Result<bool> {
@@ -79,7 +104,7 @@ pub fn run(args: Args) -> Result<bool> {
     } else if rows.is_empty() {
         text::print("no server has attached yet")?;
     } else {
-        text::print(&(table(&rows)? + if is_well { "" } else { ADVICE }))?;
+        text::print(&(table(&rows)? + &advice(&rows)))?;
     }
     Ok(survey.is_whole() && is_well)
 }
@@ -88,7 +113,8 @@ pub fn run(args: Args) -> Result<bool> {
 pub fn rows(survey: &Survey, excused: &Excused) -> Vec<Row> {
     let all = survey.reports.iter().flat_map(|(&host, it)| servers(it).map(move |it| (host, it)));
     let all = Vec::from_iter(all);
-    let alive = all.iter().map(|(_, it)| it).filter(|it| it.presence() != Presence::Missing);
+    let alive = all.iter().map(|(_, it)| it);
+    let alive = alive.filter(|it| !matches!(it.presence(), Presence::Missing | Presence::Standby));
     let alive_services = BTreeSet::from_iter(alive.filter_map(|it| it.service.clone()));
     // A host of 0.3.0 does not say which service a server belongs to.
     let earlier = survey.reports.values().filter(|it| it.servers.is_empty());
@@ -99,8 +125,11 @@ pub fn rows(survey: &Survey, excused: &Excused) -> Vec<Row> {
             alive_services.contains(service) || on_earlier_hosts.contains(&it.name)
         });
         let state = match it.presence() {
+            Presence::Running if it.closure.is_some() => State::Closed,
             Presence::Running => State::Running,
             Presence::Starting => State::Starting,
+            Presence::Standby if !runs_elsewhere => State::Waiting,
+            Presence::Standby if it.obstacle.is_some() => State::Unready,
             Presence::Standby => State::Standby,
             Presence::Unseen => State::Unseen,
             _ if excused.may_be_missing.contains(&it.name) => State::Stopped,
@@ -108,9 +137,10 @@ pub fn rows(survey: &Survey, excused: &Excused) -> Vec<Row> {
             Presence::Missing if runs_elsewhere => State::Stopped,
             Presence::Missing => State::Missing,
         };
+        let why = it.closure.or(it.obstacle).filter(|_| state != State::Stopped);
         let Server { name: server, service, bytes, successors, lists_callers, .. } = it;
         let pid = it.process.map(|it| it.pid);
-        Row { server, host, state, service, bytes, pid, successors, lists_callers }
+        Row { server, host, state, service, bytes, pid, successors, lists_callers, why }
     };
     let mut rows = Vec::from_iter(all.into_iter().map(row));
     rows.sort_by(|a, b| (&a.server, a.host).cmp(&(&b.server, b.host)));

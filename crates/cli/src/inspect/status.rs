@@ -46,6 +46,8 @@ struct Status<'a> {
     groups: Vec<Group>,
     in_doubt: Vec<txns::Row>,
     missing_servers: Vec<services::Row>,
+    #[serde(skip)]
+    advice: String,
 }
 
 #[derive(Serialize)]
@@ -109,10 +111,18 @@ impl<'a> Status<'a> {
         let mut in_doubt = txns::rows(survey);
         in_doubt.retain(|row| row.in_doubt_ms >= Some(DOUBT_SHOWN_MS));
         let groups = groups(survey).into_values().collect();
-        Self { seen_from: survey.through, hosts, groups, in_doubt, missing_servers: Vec::new() }
+        Self {
+            seen_from: survey.through,
+            hosts,
+            groups,
+            in_doubt,
+            missing_servers: Vec::new(),
+            advice: String::new(),
+        }
     }
 
     fn note_missing(&mut self, mut servers: Vec<services::Row>) {
+        self.advice = services::advice(&servers);
         servers.retain(services::Row::is_missed);
         for host in &mut self.hosts {
             let own = servers.iter().filter(|it| it.host == host.host);
@@ -127,9 +137,7 @@ impl<'a> Status<'a> {
     fn tables(&self, survey: &Survey, rows_max: usize, width: usize) -> Result<String> {
         let mut out = self.headline(survey)?;
         self.hosts_table(rows_max, width, &mut out)?;
-        if !self.missing_servers.is_empty() {
-            writeln!(out, "{}", services::ADVICE)?;
-        }
+        out += &self.advice;
         self.closed_servers_table(rows_max, &mut out)?;
         self.groups_table(rows_max, &mut out)?;
         if !self.in_doubt.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
+use amalgam_core::Fate;
 use amalgam_core::replica::Rescued;
 use amalgam_daemon::{
     Address,
@@ -67,18 +68,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let explanation = explain_descendant(&cluster);
     let logs = remains.logs();
     let mut lines = Vec::from_iter(logs.iter().map(|(host, log)| describe(*host, log.as_ref())));
-    for (service, host) in remains.outdated_services() {
+    for (service, fate, host) in remains.outdated_services() {
         let name = &service.name;
-        lines.push(match host {
-            Some(host) if service.candidates.contains(&host) => format!(
+        let consent = format!("`amalgam service move {name} --to HOST --accept-data-loss`");
+        lines.push(match (fate, host) {
+            (Fate::InDoubt, Some(host)) => format!(
+                "The newest copy of the service {name} may be LOST, and then that on host {host} is \
+                 OUTDATED. It stays closed until {consent} opens it with that."
+            ),
+            (Fate::InDoubt, None) => format!(
+                "The newest copy of the service {name} is LOST. It stays closed until {consent} opens it empty."
+            ),
+            (_, Some(host)) => format!(
                 "The service {name} does not begin empty. It opens with its copy on host {host}, \
                  which MAY BE OUTDATED by any length of time."
             ),
-            Some(host) => format!(
-                "The newest copy of the service {name} is LOST, and that on host {host} is OUTDATED. \
-                 It stays closed until `amalgam service move --accept-data-loss` opens it with that."
-            ),
-            None => format!("The newest copy of the service {name} is LOST, so it begins empty."),
+            (_, None) => format!("The newest copy of the service {name} is LOST, so it begins empty."),
         });
     }
     if !logs.iter().all(|(_, log)| log.as_ref().is_some_and(has_every_commit)) {

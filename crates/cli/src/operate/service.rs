@@ -5,7 +5,7 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 use amalgam_daemon::setup::Layout;
 use amalgam_fleet::{Fleet, ServiceView};
 use amalgam_wire::HostId;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
 use crate::text;
@@ -48,6 +48,13 @@ enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
+    /// End a service that no longer runs, and delete its data on every host
+    Retire {
+        name: String,
+        /// Really delete it. Its name cannot be used again
+        #[arg(long)]
+        delete_its_data: bool,
+    },
     /// Show where each service runs, and its standbys; exits 1 if one runs nowhere
     List,
 }
@@ -74,15 +81,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
             }
             fleet.move_service(name, *to).map(|()| Some(name))?
         }
+        Command::Retire { name, delete_its_data } => {
+            ensure!(
+                *delete_its_data,
+                "that deletes the data of {name} for ever; say --delete-its-data"
+            );
+            fleet.retire_service(name).map(|()| Some(name))?
+        }
         Command::List => None,
     };
     let mut services = fleet.services();
     services.retain(|it| changed.is_none_or(|name| *name == it.name));
     let message = match &services[..] {
+        [] if let Some(name) = changed => format!("Retired {name}.\n"),
         [] => "No service has a name yet; see `amalgam service add`.\n".into(),
         _ => services.iter().flat_map(troubles).map(|it| it + "\n").collect::<String>(),
     };
-    let done = services.iter().all(|it| it.host.is_some());
+    let done = services.iter().all(|it| it.outage().is_none());
     if args.json {
         text::print_json(&Report { done, message: message.trim_end().into(), services })?;
     } else {
@@ -95,7 +110,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(if done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn row(ServiceView { name, server, host, standbys }: &ServiceView) -> String {
+fn row(ServiceView { name, server, host, standbys, .. }: &ServiceView) -> String {
     let host = host.map_or("none".into(), |it| it.to_string());
     let standbys = text::list(standbys.iter().map(|it| it.host));
     format!("{name}\t{}\t{host}\t{standbys}\n", text::name(server))

@@ -18,9 +18,12 @@ fn configure(cluster: &Fixture, host: HostId, top: &str, rest: &str) {
 }
 
 /// As if it had only ever run 0.2.0, which gives its guardians no config.
-fn have_guardians_forget_host_1(cluster: &Fixture) {
-    let copy = |host| cluster.layout().host(host).join("config-of-host-1");
-    cluster.during(Fault::Kill, &[0, 2, 3], || [0, 2, 3].map(|it| _ = fs::remove_file(copy(it))));
+fn have_guardians_forget(cluster: &Fixture, ward: HostId) {
+    let copy = |&host| cluster.layout().host(host).join(format!("config-of-host-{ward}"));
+    let guardians = Vec::from_iter((0..4).filter(|&it| it != ward));
+    cluster.during(Fault::Kill, &guardians, || {
+        guardians.iter().for_each(|it| _ = fs::remove_file(copy(it)))
+    });
 }
 
 #[track_caller]
@@ -91,7 +94,7 @@ fn replace_stops_and_names_the_keys_if_it_would_have_to_guess() {
     configure(&cluster, 0, "", SHARED);
     let operator = another_operator(&cluster);
     let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
-    have_guardians_forget_host_1(&cluster);
+    have_guardians_forget(&cluster, 1);
     refused(operator.path(), "replace 1", "access.clients, limits.user.waits, settings.grace_s");
     refused(operator.path(), "replace 1 --config cluster.toml", "cannot use cluster.toml");
     assert!(!operator.path().join("cluster.changes").exists(), "it has changed the map");
@@ -111,7 +114,7 @@ fn a_copy_from_before_all_hosts_were_configured_is_not_taken_for_the_config() {
     fleet(asked.path(), "show --wait");
     (0..4).for_each(|host| configure(&cluster, host, "", SHARED));
     let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
-    have_guardians_forget_host_1(&cluster);
+    have_guardians_forget(&cluster, 1);
     for operator in [copied, asked] {
         refused(operator.path(), "replace 1", "something else for access.clients, limits.user");
     }
@@ -138,6 +141,7 @@ fn replace_stops_at_a_right_that_no_other_host_grants_any_more() {
     let copy = operator.path().join("configs/host-3.toml");
     fs::write(copy, config + "[access]\nclients = [\"4711\"]\n").unwrap();
     let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    have_guardians_forget(&cluster, 3);
     refused(operator.path(), "replace 3", "something else for access.clients");
 }
 

@@ -203,3 +203,17 @@ fn a_config_is_installed_however_an_editor_has_spelled_it() {
         "state/host.key",
     );
 }
+
+#[test]
+fn the_manuals_steps_need_no_program_that_the_package_lacks() {
+    let alone = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fs::hard_link(BINARY, alone.path().join("amalgam")).unwrap();
+    let steps = include_str!("../../../../docs/installing.md").split("```").skip(1).step_by(2);
+    let command_in = |line: &'static str| line.split(' ').skip_while(|&it| it != "amalgam").nth(1);
+    let commands = Vec::from_iter(steps.flat_map(str::lines).filter_map(command_in));
+    assert!(commands.len() > 5);
+    for command in commands {
+        let help = Command::new(alone.path().join("amalgam")).args([command, "--help"]).output();
+        assert!(help.unwrap().status.success(), "{command:?}");
+    }
+}

@@ -261,7 +261,7 @@ fn hosts_keep_their_ids_and_options_through_removals_and_a_move_to_new_machines(
     let left = [0, 2, 3, 4];
 
     let (new, said) = rescue(&old, &left, &format!("--machines {machines} --port 20000"));
-    assert_says(said, "share: settings.trust_idle_s");
+    assert_says(said, "guardians keep: settings.trust_idle_s");
     let shown = fleet(new.directory(), "show --wait");
     assert_eq!(shown["hosts"][1]["state"], "removed");
     assert_ne!(shown["hosts"][0]["address"], report["hosts"][0]["address"]);

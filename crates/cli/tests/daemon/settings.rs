@@ -2,15 +2,18 @@
 
 use std::{fs, path::Path};
 
-use amalgam_daemon::{Cluster, HostConfig, setup::Choices};
+use amalgam_daemon::{
+    Cluster, HostConfig,
+    setup::{Authority, Choices},
+};
 use amalgam_lab::faults::Fault;
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, fleet::Configure};
 use anyhow::ensure;
 
 use crate::{
     backup,
     fixture::*,
-    fleet::{fleet, refused},
+    fleet::{another_operator, fleet, refused},
 };
 
 pub const ON: &str = "machines_are_never_rolled_back=true";
@@ -134,4 +137,27 @@ fn a_machine_that_may_skip_proofs_is_replaced_only_on_the_word_that_it_is_off() 
     fleet(directory, &format!("set {OFF}"));
     refused(directory, "replace 3", "host 3 fell silent while the fleet had");
     fleet(directory, "replace 3 --old-machine-is-off");
+}
+
+#[test]
+fn a_word_that_only_a_silent_host_has_does_not_undo_a_later_one() {
+    let cluster = Fixture::plain(5);
+    let (interrupted, later) = (another_operator(&cluster), another_operator(&cluster));
+    // What a command leaves that has reached only host 4.
+    let changes = |directory: &Path| directory.join("cluster.changes");
+    let first =
+        amalgam_daemon::certificate::read(&interrupted.path().join("authority.pem")).unwrap();
+    let map = Cluster::load(&interrupted.path().join("cluster.toml")).unwrap();
+    let authority =
+        Authority::load(&interrupted.path().join("authority.key"), &map, &first).unwrap();
+    let clock = ((map.changes() + 1) << 32) + u64::from(u32::MAX);
+    let word = authority.sign_configure(Configure { clock, machines_are_never_rolled_back: true });
+    let map = map.with(vec![word.unwrap()].into(), &first).unwrap().unwrap();
+    map.save(&interrupted.path().join("cluster.toml")).unwrap();
+    cluster.during(Fault::Kill, &[4], || {
+        fs::copy(changes(interrupted.path()), changes(&cluster.layout().host(4))).unwrap();
+        fleet(later.path(), &format!("set {OFF}"));
+    });
+    fleet(later.path(), "show --wait");
+    assert!(!has_word(later.path()));
 }

@@ -27,11 +27,11 @@ pub fn ask(cluster: &Fixture, host: HostId, server: &str, request: &str) -> Stri
     })
 }
 
-fn await_server(cluster: &Fixture, host: HostId, server: &str, runs: bool) {
+pub fn await_server(cluster: &Fixture, host: HostId, server: &str, runs: bool) {
     wait_until(|| cluster.status(host).is_ok_and(|it| it.servers.contains(&server.into()) == runs));
 }
 
-fn eventually_fails(cluster: &Fixture, command: &str, why: &str) {
+pub fn eventually_fails(cluster: &Fixture, command: &str, why: &str) {
     eventually(|| {
         let (succeeded, said) = amalgam(cluster.directory(), &Vec::from_iter(command.split(' ')));
         ensure!(!succeeded && said.contains(why), "{said}");
@@ -357,7 +357,7 @@ fn a_service_that_was_removed_with_its_only_host_never_opens_from_an_old_copy() 
 }
 
 /// The logs of hosts 4 to 7 begin again from nothing.
-fn lose_second_copyset(cluster: &Fixture) {
+pub fn lose_second_copyset(cluster: &Fixture) {
     let copyset = [4, 5, 6, 7];
     cluster.heal(cluster.apply(Fault::Wipe, &copyset).unwrap()).unwrap();
     copyset.iter().for_each(|&host| _ = eventually(|| cluster.status(host)));
@@ -385,7 +385,7 @@ fn a_service_that_is_lost_with_its_first_host_opens_empty_only_at_the_operators_
 }
 
 /// The service `money` goes on to host 7. Host 1 has no process, so it keeps its copy.
-fn leave_a_copy_on_host_1(cluster: &Fixture) -> amalgam_lab::faults::Applied {
+pub fn leave_a_copy_on_host_1(cluster: &Fixture) -> amalgam_lab::faults::Applied {
     cluster.deposit(0, &[1]);
     run(cluster.directory(), "service add money --is billing@1 --standby 7 --dir .");
     for to in [7, 1] {

@@ -120,6 +120,34 @@ async fn an_owner_gains_no_right_by_naming_a_birth_host() {
 }
 
 #[tokio::test]
+async fn a_user_who_becomes_a_reader_writes_no_more_in_a_transaction_born_elsewhere() {
+    let fleet = start().await;
+    let mut running = fleet.hosts[0].with_birth_host(2).begin().await.unwrap();
+    running.call(1, "kv", "get k").await.unwrap();
+    fleet.allow(0, &format!("[access]\nreaders = [\"{}\"]", nix::unistd::geteuid()));
+    assert!(running.call(1, "kv", "put k 2").await.is_err(), "it has written");
+    assert_eq!(fleet.try_call(1, (1, "kv"), "get k").await.unwrap(), "1");
+}
+
+#[tokio::test]
+async fn a_request_that_has_joined_writes_no_more_once_its_caller_is_off_the_list() {
+    let (fleet, door) = (Fleet::start(&[]).await, Door::<Access>::new());
+    let (behind, socket) = (door.clone(), fleet.cluster.socket(1));
+    tokio::spawn(async move { behind.serve(socket, "kv", Recoverable, obey).await });
+    eventually(async || door.is_open()).await;
+    let fleet = std::sync::Arc::new(fleet);
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
+    let admin = fleet.clone();
+    let work = move |txn| {
+        admin.allow(1, CLOSED);
+        obey(txn, "put k 2".into())
+    };
+    let send = async |token: String| door.enter(&token, work).await;
+    _ = txn.carry(send, |reply, _| reply.is_ok()).await;
+    assert!(txn.commit().await.is_err(), "it has committed");
+}
+
+#[tokio::test]
 async fn no_write_of_a_store_passes_even_if_its_handler_swallows_the_error() {
     async fn swallow(mut txn: Access, way: Bytes) -> Result<Bytes> {
         _ = match &way[..] {

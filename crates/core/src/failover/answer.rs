@@ -142,7 +142,8 @@ fn read_answer(cx: &mut Context, claim: ClaimService) -> Option<ClaimAnswer> {
     let ledger =
         cx.replicas.ledger(claim.group).filter(|it| it.watermarks().losses().is_empty())?;
     let copy = ledger.copy(&claim.server).cloned();
-    Some(ClaimAnswer { claim, term: Some(ledger.term()), copy, news: None })
+    let last_resort_epoch = Some(cx.replicas.last_resort_of(claim.group)).filter(|&it| it > 0);
+    Some(ClaimAnswer { claim, term: Some(ledger.term()), copy, last_resort_epoch, news: None })
 }
 
 /// Either the candidate answers, or a guardian takes over. The claimer may reach neither, so its claim is passed on.

@@ -9,18 +9,18 @@ use amalgam_wire::{
     HostId, TxnId,
     fleet::ServiceState,
     peer::{ClaimAnswer, ClaimService, RoleAnswer},
-    record::{Adopted, Discarded, Importing, ServiceCopy, Tail, Yielded},
+    record::{Adopted, Discarded, Enrolled, Importing, ServiceCopy, Tail, Yielded},
 };
 
 use super::{
-    Epoch, Origin, Transfers, Want,
+    Epoch, Origin, Transfers, Want, callers,
     handover::{Handover, Progress},
     is_member,
     policy::{self, PLAN_TIME_MAX, Policy, Readiness},
     service_of, transfer,
 };
 use crate::{
-    Service, Time,
+    Time,
     context::Context,
     replica::{Standing, Ticket},
     servers::{Duty, ServerId},
@@ -37,6 +37,9 @@ const LIMITS_SINCE: u32 = 12;
 const OPENS_EMPTY: &str = "the service's newest copy was lost with a log; `amalgam service move \
                            --accept-data-loss` opens it empty";
 
+const OPENS_OUTDATED: &str = "a newer copy of the service may have been lost with a log; `amalgam service \
+                              move --accept-data-loss` opens it with an outdated one if so";
+
 pub(super) struct Candidate {
     server: String,
     id: ServerId,
@@ -46,8 +49,12 @@ pub(super) struct Candidate {
     pub policy: Policy,
     /// Why its last claim found nothing that it could serve.
     setback: Option<&'static str>,
-    /// That was for [`Self::has_lost_first_copy`].
+    /// It is the founder, and has given a claim up for want of the operator's consent to a loss.
     awaits_consent: bool,
+    /// The epoch of each group's last resort, by the answers to its claims. This host's rosters may lag behind those.
+    last_resorts: BTreeMap<HostId, u64>,
+    /// An admin has reloaded the config while this host served, and no copy says so yet.
+    is_list_confirmed: bool,
     /// The transactions for which it has given a handover up. It begins no other until they have ended.
     stranded: Vec<TxnId>,
 }
@@ -109,6 +116,8 @@ impl Candidate {
             policy,
             setback: None,
             awaits_consent: false,
+            last_resorts: BTreeMap::new(),
+            is_list_confirmed: false,
             stranded: Vec::new(),
         };
         match candidate.is_founder(cx) {
@@ -124,11 +133,12 @@ impl Candidate {
             && service_of(cx, &self.server).is_some_and(|it| it.first == cx.config.host)
     }
 
-    /// A founder only seems to be one if the last resort has taken its records since the operator's last word.
-    fn has_lost_first_copy(&self, cx: &Context) -> bool {
-        cx.replicas.own_ledger().stream(&self.server).is_none_or(|it| it.tail == it.next)
-            && service_of(cx, &self.server)
-                .is_some_and(|it| cx.replicas.was_refounded_since(it.first, it.given_up_at))
+    /// No copy may open while this holds, be it this host's own, another's or an empty one.
+    fn is_in_doubt(&self, cx: &Context) -> bool {
+        let answered = |host| self.last_resorts.get(&host).copied().unwrap_or(0);
+        service_of(cx, &self.server).is_some_and(|it| {
+            it.is_in_doubt(|host| cx.replicas.last_resort_of(host).max(answered(host)))
+        })
     }
 
     /// The process may keep its state only while no other host can have served.
@@ -149,6 +159,7 @@ impl Candidate {
             );
         }
         cx.servers.set_duty(self.id, duty);
+        (self.is_list_confirmed, self.policy.is_closed) = (false, false);
         self.role = role;
     }
 
@@ -168,6 +179,9 @@ impl Candidate {
             let (server, host) = (&self.server, cx.config.host);
             return Err(format!("no process has attached as {server:?} on host {host}; start one"));
         }
+        if let Some(why) = self.list_obstacle(cx).filter(|_| !self.serves()) {
+            return Err(why);
+        }
         match &mut self.role {
             Role::Standby => self.policy.plan(cx.now),
             // With an owner, this claim is about to be refused, and the move must catch up first.
@@ -179,6 +193,7 @@ impl Candidate {
 
     fn may_claim(&self, cx: &Context) -> bool {
         matches!(self.role, Role::Standby)
+            && !self.is_retired(cx)
             && cx.replicas.standing() == Standing::Open
             && (transfer::is_settled(cx, &self.server)
                 || cx.replicas.own_ledger().copy_number(&self.server).is_some()
@@ -214,6 +229,9 @@ impl Candidate {
 
     pub fn handle_answer(&mut self, cx: &mut Context, answer: ClaimAnswer) {
         let ClaimService { group, term, yields, .. } = answer.claim;
+        if let Some(epoch) = answer.last_resort_epoch {
+            self.last_resorts.entry(group).and_modify(|it| *it = epoch.max(*it)).or_insert(epoch);
+        }
         let Role::Asking(claim) = &mut self.role else { return };
         if claim.epoch != (term, yields) && !planted!("answer-to-an-old-claim") {
             return;
@@ -241,16 +259,22 @@ impl Candidate {
     }
 
     pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager, transfers: &Transfers) {
+        if self.is_retired(cx) {
+            self.retire(cx, txns.table());
+        }
         let is_stopping = txns.intake() == Intake::Nothing;
         self.stranded.retain(|&txn| txns.table().has_joined(txn, self.id));
         self.setback = self.setback.filter(|_| self.policy.owner().is_none());
         self.policy.note_process(cx.now, cx.servers[self.id].is_held(), is_stopping);
         self.policy.note_unready(cx.now, self.serves() && cx.servers[self.id].ready().is_none());
+        let own = cx.replicas.own_ledger().copy(&self.server);
+        self.policy.is_closed = self.serves()
+            && !self.is_list_confirmed
+            && cx.rights.lists.closure(&cx.config, &self.server, own).is_some();
         self.policy.readiness = self.readiness(cx, transfers);
         self.policy.watchdog.look(cx, txns.table(), self.id);
         // As at the naming, a founder opens even without a process, so that a standby can take over.
-        let has_consent =
-            self.awaits_consent && self.may_claim(cx) && !self.has_lost_first_copy(cx);
+        let has_consent = self.awaits_consent && self.may_claim(cx) && !self.is_in_doubt(cx);
         if self.policy.poll(cx, &self.server, self.may_claim(cx)) || has_consent {
             self.awaits_consent = false;
             self.claim(cx, self.policy.is_planned(cx.now));
@@ -267,9 +291,37 @@ impl Candidate {
                 }
             },
             Role::Serving(epoch, Some(force)) if force <= cx.replicas.forced() => {
-                self.role = Role::Serving(epoch, self.update_candidates(cx, epoch))
+                let force = self.update_candidates(cx, epoch);
+                self.is_list_confirmed &= force.is_some();
+                self.role = Role::Serving(epoch, force);
             }
             _ => {}
+        }
+    }
+
+    fn is_retired(&self, cx: &Context) -> bool {
+        service_of(cx, &self.server).is_some_and(|it| it.is_retired)
+    }
+
+    /// Stops serving, and deletes this host's copy once no transaction has a part in it.
+    fn retire(&mut self, cx: &mut Context, txns: &Table) {
+        if !matches!(self.role, Role::Standby) {
+            self.enter(cx, Role::Standby);
+        }
+        let stream = cx.replicas.own_ledger().stream(&self.server).filter(|it| !it.is_retired);
+        if let Some(lsn) = stream.map(|it| it.next.max(it.tail))
+            && cx.replicas.standing() == Standing::Open
+            && self.yielded <= cx.replicas.forced()
+            && self.is_drained(txns)
+            && transfer::is_settled(cx, &self.server)
+        {
+            let server = || self.server.clone();
+            cx.replicas.write_together([
+                Discarded { server: server() }.into(),
+                Tail { server: server(), lsn, kept_bytes: 0 }.into(),
+                Enrolled { server: server(), is_retired: Some(true), ..Enrolled::default() }.into(),
+            ]);
+            self.log_yield(cx);
         }
     }
 
@@ -298,6 +350,7 @@ impl Candidate {
 
     /// Asks the groups that have yet to answer, or goes on if none is needed.
     fn ask(&mut self, cx: &mut Context) {
+        let is_in_doubt = self.is_in_doubt(cx);
         let Role::Asking(claim) = &mut self.role else { return };
         // The operator has given up whatever a removed host's log held when it was dissolved.
         let mut groups =
@@ -311,11 +364,7 @@ impl Candidate {
         // A log that has lost its end may have lost a change of the list, and then only the map leads to the newest copy.
         let wanted = service_of(cx, &self.server).into_iter().flat_map(|it| {
             // If that list was lost too, a former standby may have the newest copy that is left.
-            let has_lost_a_log = it.given_up_after.or(it.outdated).is_some()
-                || it
-                    .hosts
-                    .iter()
-                    .any(|&host| cx.replicas.was_refounded_since(host, it.given_up_at));
+            let has_lost_a_log = is_in_doubt || it.given_up_after.is_some();
             if has_lost_a_log { &it.hosts } else { &it.candidates }
         });
         groups.extend(wanted.filter(|&it| !claim.answers.contains_key(it) && is_member(cx, *it)));
@@ -340,12 +389,15 @@ impl Candidate {
             // Nobody has a copy.
             let epoch = claim.epoch;
             return match service_of(cx, &self.server) {
-                _ if self.is_founder(cx) && self.has_lost_first_copy(cx) => {
-                    (self.setback, self.awaits_consent) = (Some(OPENS_EMPTY), true);
+                _ if self.is_founder(cx) && is_in_doubt => {
+                    let stream = cx.replicas.own_ledger().stream(&self.server);
+                    let is_empty = stream.is_none_or(|it| it.tail == it.next);
+                    self.setback = Some(if is_empty { OPENS_EMPTY } else { OPENS_OUTDATED });
+                    self.awaits_consent = true;
                     self.give_up(cx)
                 }
                 _ if self.is_founder(cx) => self.open(cx, epoch),
-                Some(service) if !is_member(cx, service.first) => self.begin_empty(cx, epoch, 0),
+                Some(service) if !is_member(cx, service.first) => self.begin_empty(cx, epoch, None),
                 _ => self.give_up(cx),
             };
         } else if claim.is_optional() && waited > PLAN_TIME_MAX {
@@ -354,7 +406,7 @@ impl Candidate {
         // The owner goes on serving until nothing else can hold the move up.
         if claim.is_optional()
             && let Some(owner) = self.policy.owner().filter(|it| {
-                it.candidates.iter().any(|host| *host != it.host && groups.contains(host))
+                it.copy.candidates.iter().any(|host| *host != it.host && groups.contains(host))
             })
         {
             groups.remove(&owner.host);
@@ -392,19 +444,12 @@ impl Candidate {
         let is_heir = service_of(cx, &self.server).is_some_and(|it| {
             it.given_up_after >= Some(copy.number) && it.candidates.contains(&host)
         });
-        let is_outdated = service_of(cx, &self.server).is_some_and(|it| {
-            it.outdated >= Some(copy.number) && it.given_up_after < Some(copy.number)
-                || may_have_lost_a_copy(cx, it)
-        });
         if !is_ours {
             self.give_up(cx);
         } else if !copy.is_whole {
-            self.begin_empty(cx, origin.epoch, copy.number);
-        } else if is_outdated {
-            self.setback = Some(
-                "a newer copy of the service may have been lost with a log; `amalgam service move \
-                 --accept-data-loss` opens it with an outdated one if so",
-            );
+            self.begin_empty(cx, origin.epoch, Some(&copy));
+        } else if self.is_in_doubt(cx) {
+            self.setback = Some(OPENS_OUTDATED);
             self.give_up(cx);
         } else if !copy.candidates.contains(&host) && !is_heir {
             self.setback = Some("the host that last ran the service never logged it as a standby");
@@ -419,17 +464,16 @@ impl Candidate {
             if let Some(limit) = copy.log_bytes_max {
                 cx.servers.log_bytes_max_elsewhere.insert(self.server.clone(), limit);
             }
-            let (number, log_bytes_max) = (copy.number.saturating_add(1), own_limit(cx));
-            let callers_listed_on = callers_listed_on(cx, &self.server, Some(&copy));
-            let copy = ServiceCopy { number, log_bytes_max, callers_listed_on, ..copy };
-            self.enter(cx, Role::Importing(origin, copy));
+            let next = self.next_copy(cx, Some(&copy), copy.candidates.clone());
+            self.enter(cx, Role::Importing(origin, next));
         }
     }
 
-    /// The copy after the one with this number is in no log any more. Only the operator can give that up.
-    fn begin_empty(&mut self, cx: &mut Context, epoch: Epoch, number: u64) {
+    /// The copy after the `last` is in no log any more. Only the operator can give that up.
+    fn begin_empty(&mut self, cx: &mut Context, epoch: Epoch, last: Option<&ServiceCopy>) {
+        let number = last.map_or(0, |it| it.number);
         let service = service_of(cx, &self.server)
-            .filter(|it| it.given_up_after >= Some(number) && !may_have_lost_a_copy(cx, it));
+            .filter(|it| it.given_up_after >= Some(number) && !self.is_in_doubt(cx));
         let Some(service) = service.filter(|it| it.candidates.contains(&cx.config.host)).cloned()
         else {
             self.setback = Some(OPENS_EMPTY);
@@ -447,9 +491,7 @@ impl Candidate {
             Tail { server: server(), lsn: end, kept_bytes: 0 }.into(),
             Importing { server: server(), shift: end, follows: None, kept_bytes: 0 }.into(),
         ]);
-        let (number, first, candidates) =
-            (first_number(&service, number), service.first, service.candidates);
-        let force = self.adopt(cx, epoch, own_copy(cx, number, first, candidates));
+        let force = self.adopt(cx, epoch, self.next_copy(cx, last, service.candidates));
         self.enter(cx, Role::Adopting(epoch, force));
     }
 
@@ -458,7 +500,11 @@ impl Candidate {
             Role::Importing(origin, _) => Some(Want::Claim(origin)),
             Role::Standby if cx.servers[self.id].is_held() && self.may_claim(cx) => {
                 let own = cx.replicas.own_ledger().copy(&self.server).map(|it| it.number);
-                let owner = self.policy.owner().filter(|it| it.number > own)?.host;
+                // A host that has left the list has no right to the records.
+                let is_due = |it: &ServiceCopy| {
+                    Some(it.number) > own && it.candidates.contains(&cx.config.host)
+                };
+                let owner = self.policy.owner().filter(|it| is_due(&it.copy))?.host;
                 Some(if self.policy.is_planned(cx.now) {
                     Want::CatchUp(owner)
                 } else {
@@ -504,17 +550,38 @@ impl Candidate {
         let own = Some(cx.config.host).filter(|it| !service.candidates.contains(it));
         let candidates = Vec::from_iter(service.candidates.iter().copied().chain(own));
         let old = cx.replicas.own_ledger().copy(&self.server);
-        let callers_listed_on = callers_listed_on(cx, &self.server, old);
+        let next = self.next_copy(cx, old, candidates);
+        // A consent since the old one makes the number leap.
         let differs = |it: &ServiceCopy| {
-            it.candidates != candidates
-                || it.log_bytes_max != own_limit(cx)
-                || it.callers_listed_on != callers_listed_on
+            next != ServiceCopy { number: it.number.saturating_add(1), ..it.clone() }
         };
         let is_due = epoch == self.epoch(cx) && old.is_none_or(differs);
-        let number = old.map_or(first_number(service, 0), |it| it.number.saturating_add(1));
-        let copy =
-            ServiceCopy { callers_listed_on, ..own_copy(cx, number, service.first, candidates) };
-        is_due.then(|| self.adopt(cx, epoch, copy))
+        is_due.then(|| self.adopt(cx, epoch, next))
+    }
+
+    /// The copy that this host would make after the `last`.
+    fn next_copy(
+        &self,
+        cx: &Context,
+        last: Option<&ServiceCopy>,
+        candidates: Vec<HostId>,
+    ) -> ServiceCopy {
+        let service = service_of(cx, &self.server).expect("only a service of the map gets copies");
+        let mut copy = ServiceCopy {
+            number: service.number_after(last.map_or(0, |it| it.number)),
+            first: service.first,
+            candidates,
+            is_whole: true,
+            log_bytes_max: own_limit(cx),
+            ..ServiceCopy::default()
+        };
+        callers::note(cx, &self.server, last, self.is_list_confirmed, &mut copy);
+        copy
+    }
+
+    pub fn handle_reload(&mut self) {
+        self.is_list_confirmed = self.serves();
+        self.handle_map();
     }
 
     pub fn handle_map(&mut self) {
@@ -529,7 +596,7 @@ impl Candidate {
         let is_stranger = copy.is_none_or(|it| !it.candidates.contains(&rival.claimer));
         let goes_first = match &self.role {
             // Its claim would fail, and leave nobody serving.
-            Role::Serving(..) if is_stranger => return false,
+            Role::Serving(..) if is_stranger || self.is_in_doubt(cx) => return false,
             Role::Standby | Role::Draining(..) => false,
             Role::Asking(claim) => policy::goes_first(cx, claim.is_planned, rival),
             // The host of the newest copy needs no import.
@@ -621,6 +688,11 @@ impl Candidate {
             candidates: copy.map_or(Vec::new(), |it| it.candidates.clone()),
             is_whole: copy.map(|it| it.is_whole),
             obstacle: self.obstacle(cx, transfers),
+            closure: cx
+                .rights
+                .lists
+                .closure(&cx.config, &self.server, copy)
+                .filter(|_| self.serves()),
         })
     }
 
@@ -632,13 +704,20 @@ impl Candidate {
                 "{txn} uses the service, and cannot end until the log of host {} answers",
                 txn.birth
             ))
+        } else if self.is_retired(cx) {
+            Some("the service is retired, so stop its process".into())
         } else if !transfer::is_settled(cx, &self.server) {
             Some("it waits for other hosts' logs to settle its own; see `amalgam status`".into())
         } else if transfers.lacks_room(&self.server) {
             Some("its log has no room for the service, on its disk or within limits.log_mib".into())
         } else {
-            self.setback.map(Into::into)
+            let doubt = self.is_in_doubt(cx).then_some(OPENS_OUTDATED);
+            self.setback.or(doubt).map(Into::into).or_else(|| self.list_obstacle(cx))
         }
+    }
+
+    fn list_obstacle(&self, cx: &Context) -> Option<String> {
+        callers::difference(cx, &self.server, self.policy.owner().map(|it| &it.copy))
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -651,41 +730,7 @@ impl Candidate {
     }
 }
 
-fn own_copy(cx: &Context, number: u64, first: HostId, candidates: Vec<HostId>) -> ServiceCopy {
-    let log_bytes_max = own_limit(cx);
-    ServiceCopy {
-        number,
-        first,
-        candidates,
-        is_whole: true,
-        log_bytes_max,
-        callers_listed_on: None,
-    }
-}
-
-/// A copy says that its callers are listed, so that a standby which lacks the list does not open the service to all.
-fn callers_listed_on(cx: &Context, server: &str, old: Option<&ServiceCopy>) -> Option<HostId> {
-    let host = cx.config.host;
-    match cx.rights.callers_of(&cx.config, server) {
-        Some(_) => (cx.config.placement.protocol() >= LIMITS_SINCE).then_some(host),
-        None => old?.callers_listed_on.filter(|&it| it != host),
-    }
-}
-
 /// A copy names it, so that a standby with a lower one knows so even if it has never heard from this host.
 fn own_limit(cx: &Context) -> Option<u64> {
     cx.servers.log_bytes_max.filter(|_| cx.config.placement.protocol() >= LIMITS_SINCE)
-}
-
-/// Whether the last resort has founded the log of one of its hosts anew, since the operator last accepted a loss. Such
-/// a host answers like one that never had a later copy.
-fn may_have_lost_a_copy(cx: &Context, service: &Service) -> bool {
-    service.hosts.iter().any(|&host| cx.replicas.was_refounded_since(host, service.given_up_at))
-}
-
-/// The number of a copy that continues no other. After a loss it leaps, since a removed host, which no claim asks, may
-/// keep a copy with a higher number than any that is `known`.
-fn first_number(service: &Service, known: u64) -> u64 {
-    let leap = service.given_up_after.map_or(1, |_| (service.given_up_at + 1) << 32);
-    known.max(service.given_up_after.max(service.outdated).unwrap_or(0)).saturating_add(leap)
 }

@@ -13,6 +13,7 @@
 //! in which the other had claimed. So any host may claim at any time, and the [policy] bears only on speed.
 
 mod answer;
+mod callers;
 mod claim;
 mod handover;
 mod policy;
@@ -102,6 +103,11 @@ impl Failover {
     /// The limit of this host's log may have changed, and its copies name that.
     pub fn handle_policy(&mut self) {
         self.candidates.values_mut().for_each(Candidate::handle_map);
+    }
+
+    /// An admin has reloaded this host's config.
+    pub fn handle_reload(&mut self) {
+        self.candidates.values_mut().for_each(Candidate::handle_reload);
     }
 
     /// Keeps a server that has no data from getting any, while the decree is on its way.

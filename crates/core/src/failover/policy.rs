@@ -5,6 +5,7 @@ use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 use amalgam_wire::{
     HostId,
     peer::{AskRole, ClaimService, RoleAnswer},
+    record::ServiceCopy,
 };
 
 use super::{is_member, service_of, watchdog::Watchdog};
@@ -31,9 +32,7 @@ pub(super) enum Readiness {
 /// The host that last said that it serves.
 pub(super) struct Owner {
     pub host: HostId,
-    /// Those of its copy.
-    pub number: Option<u64>,
-    pub candidates: Vec<HostId>,
+    pub copy: ServiceCopy,
     is_replaying: bool,
 }
 
@@ -59,6 +58,8 @@ pub(super) struct Policy {
     /// Since when this host has had the service, and no process that takes calls.
     unready_since: Option<Time>,
     is_stopping: bool,
+    /// This host serves, and vetoes every call because of its list of callers.
+    pub is_closed: bool,
     pub readiness: Readiness,
     pub watchdog: Watchdog,
 }
@@ -147,26 +148,29 @@ impl Policy {
         if let Some(ms) = answer.start_ms.filter(|_| answer.copy.is_some()) {
             self.watchdog.start_time = Duration::from_millis(ms.into());
         }
-        // A claim without room would only close the service for a while.
-        let stays =
-            answer.is_active || answer.copy.is_some() && self.readiness == Readiness::NoRoom;
+        // A claim without room would only close the service for a while, and so would one with another list of callers.
+        let would_veto =
+            cx.rights.lists.closure(&cx.config, &answer.server, answer.copy.as_ref()).is_some();
+        let stays = answer.is_active
+            || answer.copy.is_some() && (self.readiness == Readiness::NoRoom || would_veto);
         match &answer.copy {
             Some(_) if !stays => return self.note_gone(cx.now, host),
             Some(copy) => {
-                let (number, candidates) = (Some(copy.number), copy.candidates.clone());
+                let candidates = &copy.candidates;
                 let is_rival = |it: &&HostId| **it != host && self.heard.contains(it);
                 let ahead = candidates.iter().take_while(|&&it| it != cx.config.host);
                 let mut place = ahead.filter(is_rival).count();
                 // A host that has failed goes last until the others have had their turns.
                 let turns = candidates.len().saturating_sub(1) as u64;
                 let rivals = candidates.iter().filter(is_rival).count();
-                if rivals > 0 && self.failed_copy.is_some_and(|it| copy.number < it + turns) {
+                let has_failed = self.failed_copy.is_some_and(|it| copy.number < it + turns);
+                if rivals > 0 && (has_failed || would_veto) {
                     place += rivals + 1;
                 }
                 // Their polls are out of step by up to one interval.
                 self.deference = 2 * poll_interval(cx) * place as u32;
-                let is_replaying = answer.is_replaying();
-                self.owner = Some(Owner { host, number, candidates, is_replaying });
+                let is_replaying = answer.is_replaying() && !would_veto;
+                self.owner = Some(Owner { host, copy: copy.clone(), is_replaying });
                 if self.outruns_owner() && !self.is_backing_off(cx.now) {
                     return self.claim_at = self.claim_at.min(cx.now);
                 }
@@ -181,6 +185,7 @@ impl Policy {
     /// Whether this host could take calls soon. A process that has gone gets a moment to start again.
     pub fn is_able(&self, cx: &Context) -> bool {
         !self.is_stopping
+            && !self.is_closed
             && !self.watchdog.is_alarmed(cx.now)
             && self.vacant_since.is_none_or(|it| cx.now.since(it) < cx.config.patience)
             && (cx.replicas.standing() == Standing::Open || cx.is_reopening())

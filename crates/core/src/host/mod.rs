@@ -1,6 +1,7 @@
 //! One host: its parts, and the turn in which they run. [`route`] passes each input to its part.
 
 mod admit;
+mod callers;
 mod lost_terms;
 mod migration;
 mod opening;

@@ -233,7 +233,11 @@ impl Host {
                 if cx.replicas.own_ledger().copies().contains(&seize.name)
                     || cx.config.placement.service_at(cx.config.host, &seize.name).is_some() =>
             {
-                cx.refuse(session, seize.tag, "that server belongs to a service with standbys");
+                cx.refuse(
+                    session,
+                    seize.tag,
+                    "that server belongs to a service with a name: see `amalgam service retire`",
+                );
             }
             Request::Seize(seize) => streams.seize(cx, txns.table(), session, seize),
             Request::Follow(follow) => self.succession.ask(cx, session, follow),

@@ -17,6 +17,7 @@ impl Host {
     /// Fails unless this host could be the first host of a service with this server, or else a standby.
     pub fn check_candidate(&mut self, check: &CheckCandidate) -> Result<(), String> {
         let name = &check.server;
+        self.cx.rights.lists.check_names(name, check.service())?;
         let server = self.cx.servers.named(name).map(|it| &self.cx.servers[it]);
         // One that takes previews is made to be rebuilt from its records on a standby.
         let is_logged = |it: &Server| it.coordinator_log || it.takes_previews;

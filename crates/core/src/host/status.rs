@@ -1,6 +1,6 @@
 //! What a host shows of itself, to its driver, its operator and tests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use amalgam_wire::{Abort, HostId, Reason, TxnId, fleet::ServiceState, local::Status};
 
@@ -174,12 +174,6 @@ impl Host {
     /// Says who is behind a session, for the servers that it calls.
     pub fn note_client(&mut self, session: SessionId, client: crate::rights::Client) {
         self.cx.rights.note(session, client);
-    }
-
-    /// From now on, only these may call the servers or services with these names.
-    pub fn allow_callers(&mut self, callers: BTreeMap<String, crate::rights::Callers>) {
-        self.cx.rights.callers = callers;
-        self.failover.handle_policy();
     }
 
     /// Says who is behind a session, for operators to see.

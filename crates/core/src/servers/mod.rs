@@ -176,7 +176,12 @@ impl Server {
 
     /// The transactions of the calls that it has yet to answer. None while it is kept from hearing of some.
     pub fn unanswered(&self) -> impl Iterator<Item = TxnId> {
-        self.unanswered.values().map(|&(_, txn, _)| txn).filter(|_| self.pauses.is_empty())
+        self.calling().filter(|_| self.pauses.is_empty())
+    }
+
+    /// The transactions with a call that its process has been given, and has not answered.
+    pub fn calling(&self) -> impl Iterator<Item = TxnId> {
+        self.unanswered.values().map(|&(_, txn, _)| txn)
     }
 
     pub fn has_room_for(&self, user: User, payload_bytes: usize) -> bool {

@@ -33,9 +33,7 @@ fn map_with(candidates: &[HostId]) -> Placement {
         first: 4,
         candidates: candidates.into(),
         hosts,
-        given_up_after: None,
-        given_up_at: 0,
-        outdated: None,
+        ..Service::default()
     };
     Placement::ring(HOSTS, replicas()).with_services(vec![service])
 }

@@ -36,9 +36,7 @@ impl Plot {
             first: 4,
             candidates: hosts.clone(),
             hosts,
-            given_up_after: None,
-            given_up_at: 0,
-            outdated: None,
+            ..Service::default()
         };
         let map = stage.config(0).placement.clone().with_services(vec![service]);
         stage.give_map(map, &Vec::from_iter(0..HOSTS));

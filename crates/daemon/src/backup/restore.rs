@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use amalgam_core::{Config, backup::Ledgers, ledger::Ledger, replica};
+use amalgam_core::{Config, Fate, Service, backup::Ledgers, ledger::Ledger, replica};
 use amalgam_wire::{HostId, Lsn, fleet::State, record::Data, replica::Copies};
 use anyhow::{Context, Result, ensure};
 use prost::Message;
@@ -64,6 +64,23 @@ impl<'a> Cut<'a> {
             .chain(plain)
             .filter(|&(host, server)| self.ledgers.has_newest(host, server));
         found.map(|(host, server)| (host, server.into())).collect()
+    }
+
+    /// False if this server was open to every client at the cut.
+    pub fn may_list_callers(&self, host: HostId, server: &str) -> Result<bool> {
+        let copy = self.ledgers.0.get(&host).and_then(|it| it.copy(server));
+        let Some(config) = self.configs()?.remove(&host) else {
+            // The cut has no config of a removed host, nor any that an earlier release could not fetch.
+            let others = self.configs()?.into_values().map(|it| Options::read_stored(&it));
+            return Ok(others.collect::<Result<Vec<_>>>()?.iter().any(|(it, _)| it.has_access()));
+        };
+        let (options, _) = Options::read_stored(&config)?;
+        let mut services = Service::all(&self.manifest.services).into_iter();
+        Ok(copy.is_some_and(|it| it.callers_listed_on.is_some())
+            || options.lists_callers(server)
+            || services.any(|it| {
+                it.server == server && it.hosts.contains(&host) && options.lists_callers(&it.name)
+            }))
     }
 
     /// Reads all that a restore would.
@@ -152,6 +169,11 @@ impl Logs for Cut<'_> {
 
     fn last_term(&self) -> u64 {
         self.ledgers.last_term()
+    }
+
+    fn fate_of(&self, service: &Service) -> (Fate, u64) {
+        let fate = if service.has_inherited_doubt { Fate::InDoubt } else { Fate::Kept };
+        (fate, self.ledgers.highest_copy(service))
     }
 
     fn has(&self, host: HostId) -> bool {

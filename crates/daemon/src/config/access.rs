@@ -1,12 +1,13 @@
 //! The `[access]` table: which of this machine's users may do what.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use amalgam_core::rights::{Callers, Users};
+use amalgam_core::rights::{Callers, Lists, TRUSTED, Users};
 use nix::{errno::Errno, unistd::User};
 use serde::{Deserialize, Deserializer, de};
 
 use super::group::{Group, Member};
+use crate::certificate::fingerprint;
 
 /// What the kernel says of the process at the other end of a connection.
 #[derive(Clone, Debug)]
@@ -34,6 +35,8 @@ pub struct Access {
     services: BTreeMap<String, Vec<Who>>,
     /// By the name of a server of this host, or of its service.
     calls: BTreeMap<String, Calls>,
+    /// A command that had to make this config without the host's own has said so. Every server is closed meanwhile.
+    calls_are_unknown: bool,
 }
 
 /// Who may call a server, from any host.
@@ -50,7 +53,8 @@ struct Calls {
 #[serde(try_from = "String")]
 enum Remote {
     Users(Users),
-    Group(Who),
+    /// With the entry as it is written.
+    Group(Who, String),
 }
 
 impl TryFrom<String> for Remote {
@@ -66,8 +70,8 @@ impl TryFrom<String> for Remote {
             (Some(group), _) if group.parse::<u32>().is_ok() => {
                 return Err(format!("give {text} by its name, since other hosts send no groups"));
             }
-            (Some(_), _) => Self::Group(text.into()),
-            (None, Ok(uid)) => Self::Users(Users::Numbered(uid)),
+            (Some(_), _) => Self::Group(text.clone().into(), text),
+            (None, Ok(uid)) => Self::Users(Users::Numbered(uid, name_of_number(uid))),
             (None, Err(_)) => Self::Users(Users::Named(text)),
         })
     }
@@ -100,15 +104,31 @@ impl Calls {
         let entries = callers.chain(self.readers.iter().map(|it| (it, false)));
         let entries = entries.map(|(remote, may_write)| match remote {
             Remote::Users(users) => (users.clone(), may_write),
-            Remote::Group(who) => (Users::Group(names(who, may_write)), may_write),
+            Remote::Group(who, _) => (Users::Group(names(who, may_write)), may_write),
         });
-        Callers { entries: entries.collect() }
+        Callers { entries: entries.collect(), digest: self.digest() }
+    }
+
+    /// Copies of services keep it, so it must stay the same in every release. The order of the entries does not count.
+    fn digest(&self) -> u64 {
+        let sorted = |list: &[Remote]| {
+            Vec::from_iter(BTreeSet::from_iter(list.iter().map(Remote::as_written))).join(",")
+        };
+        fingerprint(format!("{}\n{}", sorted(&self.callers), sorted(&self.readers)).as_bytes())
     }
 }
 
 impl Remote {
     fn group(&self) -> Option<&Who> {
-        if let Self::Group(who) = self { Some(who) } else { None }
+        if let Self::Group(who, _) = self { Some(who) } else { None }
+    }
+
+    fn as_written(&self) -> String {
+        match self {
+            Self::Users(Users::Named(text)) | Self::Group(_, text) => text.clone(),
+            Self::Users(Users::Numbered(uid, _)) => uid.to_string(),
+            Self::Users(Users::All | Users::Group(_)) => "*".into(),
+        }
     }
 }
 
@@ -116,7 +136,7 @@ impl Remote {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(from = "String")]
 enum Who {
-    /// With its name, if it was given by that.
+    /// With its name, if it has one.
     User(u32, Option<String>),
     Group(Group),
     /// Matches nobody. A user who was deleted must not keep the daemon from starting.
@@ -147,10 +167,14 @@ impl Who {
     }
 }
 
+fn name_of_number(uid: u32) -> Option<String> {
+    User::from_uid(uid.into()).ok().flatten().map(|it| it.name)
+}
+
 fn look_up(text: &str) -> nix::Result<Option<Who>> {
     let name = text.strip_prefix('@').unwrap_or(text);
     Ok(match (name != text, name.parse()) {
-        (false, Ok(uid)) => Some(Who::User(uid, None)),
+        (false, Ok(uid)) => Some(Who::User(uid, name_of_number(uid))),
         (false, Err(_)) => {
             User::from_name(name)?.map(|it| Who::User(it.uid.as_raw(), Some(it.name)))
         }
@@ -199,8 +223,9 @@ impl Access {
     }
 
     /// Who may call each server that is not open to all.
-    pub fn callers(&self) -> BTreeMap<String, Callers> {
-        self.calls.iter().map(|(name, calls)| (name.clone(), calls.resolve())).collect()
+    pub fn callers(&self) -> Lists {
+        let by_name = self.calls.iter().map(|(name, calls)| (name.clone(), calls.resolve()));
+        Lists { by_name: by_name.collect(), are_unknown: self.calls_are_unknown }
     }
 
     /// A listed name is closed even to the trusted, so that a service run as root by mistake fails.
@@ -211,7 +236,7 @@ impl Access {
     /// What a user that may run transactions is called, if the policy shows that. The trusted count as one.
     pub fn name_of(&self, identity: &Identity) -> Option<&str> {
         if identity.is_trusted {
-            return Some("root");
+            return Some(TRUSTED);
         }
         let lists = self.services.values().chain([&self.clients, &self.readers]);
         lists.flatten().find_map(|who| match who {
@@ -270,13 +295,16 @@ mod tests {
         };
         let listed = Vec::from_iter(listed.iter().map(|it| it.to_string()));
         let passwd = "intern:x:0:20::/:\nclerk:x:1:10::/:\n";
-        Remote::Group(Who::Group(Group::of((name, gid, &listed), passwd, ids).unwrap()))
+        Remote::Group(
+            Who::Group(Group::of((name, gid, &listed), passwd, ids).unwrap()),
+            format!("@{name}"),
+        )
     }
 
     fn may_write(readers: Vec<Remote>, user: &str) -> Option<bool> {
         let callers = vec![group("staff", 10, &["intern", "remote", "temp"])];
         let who = amalgam_wire::Identity { user: user.into(), ..Default::default() };
-        Calls { callers, readers }.resolve().may_write(&who)
+        Calls { callers, readers }.resolve().may_write(&who, 0)
     }
 
     #[test]
@@ -292,9 +320,34 @@ mod tests {
     }
 
     #[test]
+    fn a_number_on_a_list_does_not_admit_another_user_who_has_it_on_another_host() {
+        let callers = vec![Remote::Users(Users::Numbered(7, Some("web".into())))];
+        let list = Calls { callers, readers: vec![] }.resolve();
+        for (user, host, may) in
+            [("web", 2, true), ("", 1, true), ("mallory", 2, false), ("", 2, false)]
+        {
+            let who = amalgam_wire::Identity { user: user.into(), uid: 7, host, server: None };
+            assert_eq!(list.may_write(&who, 1).is_some(), may, "{who}");
+        }
+    }
+
+    #[test]
+    fn two_lists_are_the_same_if_they_have_the_same_entries() {
+        let digest = |text| toml::from_str::<Calls>(text).unwrap().digest();
+        assert_eq!(
+            digest("callers = ['a', '7', 'a']"),
+            digest("callers = ['7', 'a']\nreaders = []")
+        );
+        assert_ne!(digest("callers = ['a', 'b']"), digest("callers = ['a']\nreaders = ['b']"));
+    }
+
+    #[test]
     fn nobody_who_may_be_a_reader_writes_while_the_user_directory_fails() {
         let unanswered = Who::after(Err(Errno::EIO), "@audit".into());
-        assert_eq!(may_write(vec![Remote::Group(unanswered.clone())], "clerk"), Some(false));
+        assert_eq!(
+            may_write(vec![Remote::Group(unanswered.clone(), "@audit".into())], "clerk"),
+            Some(false)
+        );
 
         let clients = vec![Who::Group(Group::numbered(10))];
         let access = Access { clients, readers: vec![unanswered], ..Access::default() };

@@ -98,35 +98,11 @@ impl Cluster {
 
     /// The named services, in order of name.
     pub fn services(&self) -> Vec<Service> {
-        let mut decrees = Vec::from_iter(self.namings());
-        decrees.sort_by_key(|it| (it.clock, &it.server, it.first, &it.candidates));
-        let mut services = BTreeMap::new();
-        for decree in decrees {
-            let service = services.entry(&decree.name).or_insert_with(|| Service {
-                name: decree.name.clone(),
-                server: decree.server.clone(),
-                first: decree.first,
-                candidates: Vec::new(),
-                hosts: vec![decree.first],
-                given_up_after: None,
-                // A clock's upper half counts the changes.
-                given_up_at: decree.clock >> 32,
-                outdated: None,
-            });
-            if (&service.server, service.first) == (&decree.server, decree.first) {
-                service.candidates.clone_from(&decree.candidates);
-                service.candidates.retain(|&it| self.hosts[it as usize].state != State::Removed);
-                service.given_up_after = service.given_up_after.max(decree.given_up_after);
-                if decree.given_up_after.is_some() {
-                    service.given_up_at = decree.clock >> 32;
-                }
-                service.outdated = service.outdated.max(decree.outdated);
-                service.hosts.extend(&decree.candidates);
-                service.hosts.sort_unstable();
-                service.hosts.dedup();
-            }
+        let mut services = Service::all(self.namings());
+        for service in &mut services {
+            service.candidates.retain(|&it| self.hosts[it as usize].state != State::Removed);
         }
-        services.into_values().collect()
+        services
     }
 
     /// A map that lacks any of the decrees which have shut keys out has fewer.

@@ -116,6 +116,12 @@ impl User {
 }
 
 impl Account {
+    /// Whether it has a transaction, or a call or token in another's.
+    pub fn is_transacting(&self) -> bool {
+        !self.owned.is_empty()
+            || self.unanswered.values().any(|it| !matches!(it, Debt::Request { txn: None, .. }))
+    }
+
     pub fn set(&mut self, user: &mut User, resource: Resource, amount: usize) {
         let before = std::mem::replace(&mut self.used[resource as usize], amount);
         user.used[resource as usize] = user.used[resource as usize] - before + amount;

@@ -3,13 +3,27 @@
 
 use amalgam_wire::{
     HostId, PAYLOAD_BYTES_MAX, STORE_REQUEST_PREFIX,
-    local::Plan,
+    local::{Plan, Request},
     store::{StoreRequest, User, store_request::Kind},
 };
 use bytes::Bytes;
 use prost::Message;
 
 use super::{Client, Guard};
+
+/// Whether an admin that is no client may ask for this. That is what it takes to read a store without its handler.
+pub(super) fn is_for_admins(request: &Request) -> bool {
+    match request {
+        Request::Begin(begin) => begin.is_snapshot() && begin.plan.is_none(),
+        Request::Call(call) => {
+            let request = call.payload.strip_prefix(STORE_REQUEST_PREFIX);
+            let kind = request.and_then(|it| StoreRequest::decode(it).ok()?.kind);
+            matches!(kind, Some(Kind::Pause(_) | Kind::Resume(_) | Kind::Read(_)))
+        }
+        Request::Commit(_) | Request::Cancel(_) | Request::Confirm(_) => true,
+        _ => false,
+    }
+}
 
 impl Guard {
     /// Checks each of its calls like any other, and says whose its idempotency key is.
@@ -20,9 +34,11 @@ impl Guard {
         })
     }
 
+    /// A user without a name is known by its number and its host, since another host may give that number to another.
     fn store_user(&self, client: &Client) -> User {
-        let name = self.access.name_of(&client.identity).unwrap_or_default().into();
-        User { uid: client.identity.uid, name }
+        let uid = client.identity.uid;
+        let name = self.access.name_of(&client.identity);
+        User { uid, name: name.map_or_else(|| format!("{uid}:{}", self.host), Into::into) }
     }
 
     /// Refuses a request for events that are not the client's, and adds the user to any other request.
@@ -40,9 +56,12 @@ impl Guard {
         // It must be whole, or its last field could swallow what is added.
         let request = StoreRequest::decode(request).map_err(|error| error.to_string())?;
         let (identity, uid) = (&client.identity, client.identity.uid);
+        // A call to a host that has left a service's list goes on to the one that serves.
         let is_trusted = || {
             client.rights.administer
-                || host == Some(self.host) && self.access.may_hold(identity, service)
+                || host == Some(self.host)
+                    && self.access.may_hold(identity, service)
+                    && !self.left.0.contains(service)
         };
         match request.kind {
             Some(Kind::FindResult(_) | Kind::KeepResult(_) | Kind::DeleteExpired(_)) => {
@@ -75,7 +94,8 @@ impl Guard {
 
 #[cfg(test)]
 mod tests {
-    use amalgam_wire::local::{Begin, Call, PlanKey, PlannedCall, Request};
+    use amalgam_core::{Placement, Service};
+    use amalgam_wire::local::{Begin, Call, PlanKey, PlannedCall};
 
     use super::*;
     use crate::guard::tests::{guard, identity};
@@ -102,6 +122,58 @@ mod tests {
                 assert_eq!(pass(uid, host, request).is_some(), may, "user {uid}, host {host}");
             }
         }
+    }
+
+    #[test]
+    fn the_user_of_a_host_that_has_left_a_services_list_reads_nothing() {
+        for (candidates, may) in [(vec![2, 1], true), (vec![2], false)] {
+            let service =
+                Service { candidates, hosts: vec![1, 2], ..Service::new("money", "billing", 2) };
+            let mut guard = guard("").on_host(1);
+            guard.note_map(&Placement::new(vec![vec![]; 3]).with_services(vec![service]));
+            let client = guard.admit(identity(1001, &[]), 8192).unwrap();
+            let mut payload = payload_of(Kind::Read(Default::default()));
+            assert_eq!(
+                guard.check_store_request(&client, (Some(1), "billing"), &mut payload).is_ok(),
+                may
+            );
+        }
+    }
+
+    #[test]
+    fn an_admin_that_is_no_client_may_read_a_store_but_call_no_handler() {
+        let call = |payload| Call { payload, ..Call::default() }.into();
+        let requests: [(Request, bool); 5] = [
+            (Begin { is_snapshot: Some(true), ..Begin::default() }.into(), true),
+            (call(payload_of(Kind::Pause(Default::default()))), true),
+            (call(payload_of(Kind::Read(Default::default()))), true),
+            (call(payload_of(Kind::KeepResult(Default::default()))), false),
+            (call("deposit acme 1".into()), false),
+        ];
+        for (mut request, may) in requests {
+            let mut guard = guard("");
+            let mut admin = guard.admit(identity(1003, &[]), 8192).unwrap();
+            assert_eq!(
+                guard.judge(&mut admin, &mut request, |_| true, || 0).is_ok(),
+                may,
+                "{request:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn users_without_names_on_two_hosts_are_two_users_to_a_store() {
+        let [one, other] = [1, 2].map(|host| {
+            let mut guard = guard("").on_host(host);
+            let client = guard.admit(identity(1005, &[500]), 8192).unwrap();
+            guard.store_user(&client).name
+        });
+        assert!(one != other && !one.is_empty() && !other.is_empty());
+    }
+
+    fn payload_of(kind: Kind) -> Bytes {
+        let request = StoreRequest { kind: Some(kind), user: None };
+        [STORE_REQUEST_PREFIX, &request.encode_to_vec()].concat().into()
     }
 
     #[test]
@@ -136,13 +208,19 @@ mod tests {
         let user = Some(User { uid: 0, name: "root".into() });
         let plan =
             judged(Plan { calls: vec![], key: Some(PlanKey { user, ..PlanKey::default() }) });
-        assert_eq!(plan.unwrap().key.unwrap().user, Some(User { uid: 1005, name: "".into() }));
+        assert_eq!(
+            plan.unwrap().key.unwrap().user,
+            Some(User { uid: 1005, name: "1005:1".into() })
+        );
     }
 
     #[test]
     fn a_client_cannot_ask_for_a_result_in_anothers_name() {
         let user = Some(User { uid: 0, name: "root".into() });
         let request = StoreRequest { kind: Some(Kind::FindResult(Default::default())), user };
-        assert_eq!(pass(1005, 1, request).unwrap().user, Some(User { uid: 1005, name: "".into() }));
+        assert_eq!(
+            pass(1005, 1, request).unwrap().user,
+            Some(User { uid: 1005, name: "1005:1".into() })
+        );
     }
 }

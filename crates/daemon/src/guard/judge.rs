@@ -9,6 +9,7 @@ use amalgam_wire::{
 use super::{
     Client, Guard, Role,
     account::{Debt, Load},
+    built_in::is_for_admins,
 };
 use crate::config::Resource;
 
@@ -124,7 +125,7 @@ impl Guard {
             (Request::Follow(_), _) => need(rights.follow, "successors"),
             (Request::Reload(_) | Request::Terminate(_), _) => need(rights.administer, "admins"),
             (Request::AskStatus(_) | Request::Inspect(_), _) => need(rights.inspect, "inspectors"),
-            _ => need(rights.transact, "clients"),
+            _ => need(rights.transact || rights.administer && is_for_admins(request), "clients"),
         }
     }
 

@@ -14,9 +14,9 @@ mod shortage;
 mod tests;
 mod turns;
 
-use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, hash_map::Entry};
 
-use amalgam_core::{deadlock::Entries, rights, shares::UserId};
+use amalgam_core::{Placement, deadlock::Entries, rights, shares::UserId};
 use amalgam_wire::local::Notice;
 use rustc_hash::FxHashMap;
 
@@ -38,12 +38,16 @@ pub struct Guard {
     /// The connections of each.
     processes: FxHashMap<i32, usize>,
     turn: u64,
+    /// The servers of the services whose lists this host has left, by the map with so many changes.
+    left: (BTreeSet<String>, Option<u64>),
 }
 
 /// One admitted connection.
 pub struct Client {
     pub identity: Identity,
     rights: Rights,
+    /// What its calls say of it, and whether they are read-only. Other hosts keep that for as long as a transaction lasts.
+    shown: (Option<String>, bool),
     role: Role,
     account: Account,
     /// What it has written since the log was last seen to keep up.
@@ -75,6 +79,7 @@ impl Guard {
             remote_transactions: 0,
             processes: FxHashMap::default(),
             turn: 0,
+            left: Default::default(),
             host: 0,
             access,
             limits,
@@ -97,14 +102,33 @@ impl Guard {
     pub fn review(&self, client: &mut Client) -> Result<(), String> {
         let (had, has) = (client.rights, self.access.rights(&client.identity));
         client.rights = has;
+        let (name, was_reader) = std::mem::replace(&mut client.shown, self.shown(&client.identity));
         let keeps_name = match &client.role {
             Role::Holder(name) => self.access.may_hold(&client.identity, name),
             Role::Seizer => has.administer,
             Role::Plain => true,
         };
-        match keeps_name && has.transact >= had.transact && has != Rights::default() {
+        // Its next transaction gets the new terms. Those under way have the old ones, in tokens and on other hosts.
+        let keeps_terms = has.administer >= had.administer
+            && client.shown.1 <= was_reader
+            && (name.is_none() || name == client.shown.0);
+        let keeps_rights = has.transact >= had.transact && has != Rights::default();
+        match keeps_name && keeps_rights && (keeps_terms || !client.account.is_transacting()) {
             true => Ok(()),
             false => Err(format!("user {} has lost the right to this", client.identity.uid)),
+        }
+    }
+
+    fn shown(&self, identity: &Identity) -> (Option<String>, bool) {
+        (self.access.name_of(identity).map(Into::into), self.access.is_reader(identity))
+    }
+
+    /// Learns which services may run on this host.
+    pub fn note_map(&mut self, map: &Placement) {
+        if self.left.1 != Some(map.changes()) {
+            let listed = map.services().iter().filter(|it| it.hosts.contains(&self.host));
+            let left = listed.filter(|it| !it.candidates.contains(&self.host));
+            self.left = (left.map(|it| it.server.clone()).collect(), Some(map.changes()));
         }
     }
 
@@ -135,8 +159,16 @@ impl Guard {
         }
         user.connections += 1;
         self.processes.insert(pid, of_process + 1);
-        let (role, account) = (Role::Plain, Account::default());
-        Ok(Client { identity, rights, role, account, written_bytes: 0, server_buffer_bytes: None })
+        let (role, account, shown) = (Role::Plain, Account::default(), self.shown(&identity));
+        Ok(Client {
+            identity,
+            rights,
+            shown,
+            role,
+            account,
+            written_bytes: 0,
+            server_buffer_bytes: None,
+        })
     }
 
     pub fn forget(&mut self, client: Client) {

@@ -114,6 +114,7 @@ impl Sessions {
                 }
             }
             self.make_room(id, &request, host, turn.now);
+            self.guard.note_map(host.placement());
             let client = &mut self.open.get_mut(&id).expect("only a flush removes one").client;
             let log_bytes = match &request {
                 Request::Write(write) if write.txn.is_some() => host.log_bytes_to_blame(id),
@@ -221,7 +222,7 @@ impl Sessions {
     /// A config with any mistake changes nothing.
     fn finish_reloads(&mut self, host: &mut Host, turn: &Turn) {
         while let Some((config, askers)) = self.reloader.poll(turn.now) {
-            let unknown = config.map(|config| self.reload(config, host, turn));
+            let unknown = config.and_then(|config| self.reload(config, host, turn));
             for (id, tag) in askers {
                 let answer: Notice = match &unknown {
                     Ok(unknown) => {
@@ -237,11 +238,16 @@ impl Sessions {
         }
     }
 
-    fn reload(&mut self, config: HostConfig, host: &mut Host, turn: &Turn) -> Vec<String> {
+    fn reload(
+        &mut self,
+        config: HostConfig,
+        host: &mut Host,
+        turn: &Turn,
+    ) -> anyhow::Result<Vec<String>> {
         let HostConfig { access, limits, copy, .. } = config;
+        host.reload_callers(access.callers()).map_err(anyhow::Error::msg)?;
         self.reloaded = Some(copy);
         let unknown = warn_of_unknown(&access);
-        host.allow_callers(access.callers());
         self.guard.reload(access, limits);
         for (&id, session) in self.open.iter().filter(|(_, it)| it.hearing != Hearing::Never) {
             host.note_client(id, self.guard.vouch_for(&session.client));
@@ -252,7 +258,7 @@ impl Sessions {
         for (id, review) in reviews.collect::<Vec<_>>() {
             review.unwrap_or_else(|why| self.expel(id, why, host, turn));
         }
-        unknown
+        Ok(unknown)
     }
 
     fn expel(&mut self, id: SessionId, why: String, host: &mut Host, turn: &Turn) {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -9,18 +10,14 @@ use std::{
 };
 
 use amalgam_core::{
-    Config, Service,
+    Config, Fate, Service,
     replica::{Rescue, Rescued},
 };
-use amalgam_wire::{
-    HostId,
-    fleet::{NameService, Renew},
-    record::ServiceCopy,
-};
+use amalgam_wire::{HostId, fleet::Renew, record::ServiceCopy};
 use anyhow::{Context, Result, bail, ensure};
 use rustls::{CertificateError, time_provider::DefaultTimeProvider};
 
-use super::{Authority, Logs, Remains};
+use super::{Authority, Logs, Remains, ward_config_name};
 use crate::{
     Cluster, Files, HostConfig, Settings,
     certificate::{self, Der, Facts, Holder},
@@ -40,8 +37,7 @@ pub struct Disks {
     rescue: Rescue<Overlay>,
     /// How many ids the old cluster had given out.
     hosts: HostId,
-    /// The services whose newest copy a last resort may have lost, without the operator's consent since.
-    in_doubt: Vec<Service>,
+    directories: Vec<PathBuf>,
     narrate: fn(&str),
 }
 
@@ -52,12 +48,8 @@ impl Disks {
         copies.filter(|(_, it)| it.first == first).max_by_key(|(_, it)| it.number)
     }
 
-    /// Any host on a copy's list may have made a later one.
-    fn may_be_outdated(&self, server: &str, copy: &ServiceCopy) -> bool {
-        let is_whole = |&host: &HostId| self.rescue.plan(host).is_some_and(|it| it.is_whole);
-        let is_in_doubt =
-            self.in_doubt.iter().any(|it| it.server == server && it.first == copy.first);
-        is_in_doubt || !copy.is_whole || !copy.candidates.iter().all(is_whole)
+    fn is_whole(&self, host: HostId) -> bool {
+        self.rescue.plan(host).is_some_and(|it| it.is_whole)
     }
 }
 
@@ -68,16 +60,34 @@ impl Logs for Disks {
         self.rescue.last_term()
     }
 
-    fn lost_copy(&self, service: &NameService) -> Option<u64> {
-        let Some((_, copy)) = self.newest_copy(&service.server, service.first) else {
-            return Some(0);
+    /// The operator's word for a rescue covers what the missing disks may have held. It covers neither an earlier loss,
+    /// nor a copy that is known to be outdated: a host leaves the list only once another has a later one.
+    fn fate_of(&self, service: &Service) -> (Fate, u64) {
+        let newest = self.newest_copy(&service.server, service.first);
+        let number = newest.map_or(0, |(_, copy)| copy.number);
+        // Any host on a copy's list may have made a later one.
+        let is_kept = match newest {
+            Some((_, copy)) => copy.is_whole && copy.candidates.iter().all(|&it| self.is_whole(it)),
+            None => self.is_whole(service.first),
         };
-        self.may_be_outdated(&service.server, copy).then_some(copy.number)
+        let is_superseded =
+            newest.is_some_and(|(host, copy)| copy.is_whole && !service.candidates.contains(&host));
+        let fate = if service.is_in_doubt(|host| self.rescue.last_resort_of(host)) {
+            Fate::InDoubt
+        } else if is_kept {
+            Fate::Kept
+        } else if is_superseded {
+            Fate::InDoubt
+        } else {
+            Fate::GivenUpAfter(number)
+        };
+        (fate, number)
     }
 
-    fn is_superseded(&self, service: &Service) -> bool {
-        let newest = self.newest_copy(&service.server, service.first);
-        newest.is_some_and(|(host, copy)| copy.is_whole && !service.candidates.contains(&host))
+    /// A directory without the host's log is a former guardian's at best.
+    fn guardians_files(&self, host: HostId) -> Vec<String> {
+        let paths = self.directories.iter().map(|it| it.join(ward_config_name(host)));
+        paths.filter(|_| self.has(host)).filter_map(|it| fs::read_to_string(it).ok()).collect()
     }
 
     fn has(&self, host: HostId) -> bool {
@@ -134,25 +144,35 @@ impl Remains {
             ensure!(has_log, "{} holds no log; leave that directory out", log.display());
         }
         let configs = directories.into_iter().map(|(host, it)| (host, it.join("amalgam.toml")));
-        let mut in_doubt = cluster.services();
-        in_doubt.retain(|it| {
-            it.hosts.iter().any(|&host| logs.was_refounded_since(host, it.given_up_at))
-        });
         Ok(Self {
             services: cluster.namings().cloned().collect(),
             configs: configs.collect(),
-            logs: Disks { rescue: logs, hosts: cluster.hosts.len() as HostId, in_doubt, narrate },
+            logs: Disks {
+                rescue: logs,
+                hosts: cluster.hosts.len() as HostId,
+                directories: paths.into(),
+                narrate,
+            },
             cluster,
             _locks: locks,
         })
     }
 
     /// The named services whose newest copy may be lost, each with the host that has an older one, if any does.
-    pub fn outdated_services(&self) -> Vec<(Service, Option<HostId>)> {
+    pub fn outdated_services(&self) -> Vec<(Service, Fate, Option<HostId>)> {
         let outdated = self.cluster.services().into_iter().filter_map(|service| {
-            let (host, copy) = self.logs.newest_copy(&service.server, service.first)?;
-            let may_be_outdated = self.logs.may_be_outdated(&service.server, copy);
-            may_be_outdated.then_some((service, copy.is_whole.then_some(host)))
+            let (fate, _) = self.logs.fate_of(&service);
+            let host = match self.logs.newest_copy(&service.server, service.first) {
+                Some((host, copy)) => copy.is_whole.then_some(host),
+                // The server's records may be from before it was named.
+                None => Some(service.first).filter(|&it| {
+                    let ledger = self.logs.rescue.ledger(it);
+                    ledger
+                        .and_then(|it| it.stream(&service.server))
+                        .is_some_and(|it| it.tail < it.next)
+                }),
+            };
+            (fate != Fate::Kept && !service.is_retired).then_some((service, fate, host))
         });
         outdated.collect()
     }

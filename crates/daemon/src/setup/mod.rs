@@ -5,6 +5,7 @@ mod authority;
 mod choices;
 mod disks;
 mod draft;
+mod last_config;
 mod layout;
 #[allow(missing_docs, reason = "public only for amalgam-fleet")]
 pub mod options;
@@ -27,6 +28,8 @@ pub use authority::Authority;
 pub use authority::LINEAGE_MAX;
 pub use authority::VALID_DAYS_DEFAULT;
 pub use choices::{Assignment, Choices};
+pub(crate) use last_config::ward_config_name;
+pub use last_config::{Found, Traces, latest_loaded, name_changes};
 pub use layout::Layout;
 pub(crate) use layout::host_name;
 pub use options::Options;

@@ -59,15 +59,27 @@ impl Options {
         Ok((options, account + &lifted.concat()))
     }
 
+    /// Those of a config that a guardian keeps.
+    pub fn of_guardians(text: &str) -> Result<(Self, String)> {
+        let options = Self::parse(text).context("cannot use the config that its guardians keep")?;
+        let account = options.account("the one that it has last loaded, which its guardians keep");
+        Ok((options, account))
+    }
+
     fn read_with(path: &Path, parse: impl FnOnce(&str) -> Result<Self>) -> Result<(Self, String)> {
         let read = || parse(&fs::read_to_string(path)?);
         let options = read().with_context(|| format!("cannot use {}", path.display()))?;
-        let mut account = format!("Its config is from {}: {options}.", path.display());
-        if !options.paths.is_empty() {
-            let paths = options.paths.join(", ");
+        let account = options.account(&format!("from {}", path.display()));
+        Ok((options, account))
+    }
+
+    fn account(&self, source: &str) -> String {
+        let mut account = format!("Its config is {source}: {self}.");
+        if !self.paths.is_empty() {
+            let paths = self.paths.join(", ");
             account += &format!(" Its files are in its directory, and not at {paths}.");
         }
-        Ok((options, account))
+        account
     }
 
     /// These choices, and nothing else.
@@ -98,7 +110,7 @@ impl Options {
     }
 
     /// The reverse of [`Self::by_key`]. Tables nest two deep, and a service's name may have dots.
-    fn from_keys(keys: BTreeMap<String, Value>) -> Self {
+    pub(super) fn from_keys(keys: BTreeMap<String, Value>) -> Self {
         let mut root = Table::new();
         for (key, value) in keys {
             let mut path = Vec::from_iter(key.splitn(3, '.'));
@@ -119,16 +131,16 @@ impl Options {
 
     /// Whether this key grants a right over other hosts' data, or weakens a safeguard of their logs.
     pub fn is_fleet_wide(key: &str) -> bool {
-        let is_of_one_service = ["access.services.", "access.calls."].map(|it| key.starts_with(it));
+        let is_of_one_service = ["access.services.", "access.calls"].map(|it| key.starts_with(it));
         key.starts_with("access.") && !is_of_one_service.contains(&true)
             || key == "settings.disks_are_never_restored"
     }
 
-    /// With what `others` has for these keys, in the place of its own.
+    /// With what `others` has for these keys, in the place of its own. That may take a right away, but gives none.
     pub fn updated(&self, keys: &BTreeSet<String>, others: &Self) -> Self {
         let own = self.by_key().into_iter().filter(|(key, _)| !keys.contains(key));
         let taken = others.by_key().into_iter().filter(|(key, _)| keys.contains(key));
-        Self::from_keys(own.chain(taken).collect())
+        Self::from_keys(own.chain(taken).collect()).narrowed_by(self)
     }
 
     /// Where it serves metrics.
@@ -194,6 +206,7 @@ key = "host.key"
 }
 
 /// What the configs of other hosts suggest for one whose own is not known.
+#[derive(Clone)]
 pub struct Consensus {
     pub agreed: Options,
     /// The keys that some host has, and that do not suit every host alike.

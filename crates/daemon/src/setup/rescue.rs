@@ -10,7 +10,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use amalgam_core::{Config, Descent, Service};
+use amalgam_core::{Config, Descent, Fate, Service};
 use amalgam_wire::{
     HostId,
     fleet::{Decree, Decrees, NameService, Reopen, Restate, Seal, State},
@@ -19,8 +19,8 @@ use amalgam_wire::{
 use anyhow::{Context, Result, ensure};
 
 use super::{
-    Layout, Options, Site, VALID_DAYS_DEFAULT, disks::Disks, draft, equip, host_name,
-    make_authority, options::Consensus,
+    Found, Layout, Options, Site, Traces, VALID_DAYS_DEFAULT, disks::Disks, draft, equip,
+    host_name, latest_loaded, make_authority, name_changes, options::Consensus,
 };
 use crate::{Cluster, HostConfig, Member, certificate, clock};
 
@@ -40,14 +40,12 @@ pub trait Logs {
     /// The latest term that they know of.
     fn last_term(&self) -> u64;
 
-    /// If the service's newest copy may be gone, the number of the last that they know of.
-    fn lost_copy(&self, _service: &NameService) -> Option<u64> {
-        None
-    }
+    /// What has become of the service's newest copy, and the highest number of those that are left.
+    fn fate_of(&self, service: &Service) -> (Fate, u64);
 
-    /// Whether that one is whole, but on a host that has left the list, which it does only once another has a later copy.
-    fn is_superseded(&self, _service: &Service) -> bool {
-        false
+    /// What the guardians of this host have kept of its config.
+    fn guardians_files(&self, _host: HostId) -> Vec<String> {
+        Vec::new()
     }
 
     /// Makes the log of each of these hosts, in an empty directory.
@@ -172,17 +170,15 @@ impl<L: Logs> Remains<L> {
 
     /// The services' decrees, with clocks below any that the new cluster's operators will use.
     fn namings(&self) -> Vec<Decree> {
-        let (mut namings, services) = (self.services.clone(), self.cluster.services());
+        let mut namings = self.services.clone();
         namings.sort_by_key(|it| it.clock);
+        let mut services = Service::all(&namings);
+        services.iter_mut().for_each(|it| it.candidates.retain(|&host| !self.is_removed(host)));
+        let fates =
+            BTreeMap::from_iter(services.iter().map(|it| (it.name.clone(), self.logs.fate_of(it))));
         let renumber = |(clock, it): (u64, NameService)| {
-            let lost = self.logs.lost_copy(&it);
-            let service = services.iter().find(|service| service.name == it.name);
-            match service.is_some_and(|service| self.logs.is_superseded(service)) && lost.is_some()
-            {
-                true => NameService { clock, given_up_after: None, outdated: lost, ..it },
-                false => NameService { clock, given_up_after: it.given_up_after.max(lost), ..it },
-            }
-            .into()
+            let (fate, highest) = fates[&it.name];
+            NameService { clock, ..Service::inherit(&it, fate, highest) }.into()
         };
         (0..).zip(namings).map(renumber).collect()
     }
@@ -207,41 +203,71 @@ impl<L: Logs> Remains<L> {
         decrees
     }
 
-    /// Each host's own if its config is left, or else what all those share, and that in words.
-    fn options(
-        &self,
-        new: &Cluster,
-        configs: Option<&Path>,
-    ) -> Result<BTreeMap<HostId, (Options, String)>> {
+    /// What is left of a host's config. A file in `configs` may be of any age, so the guardians' [access] counts.
+    fn traces(&self, host: HostId, configs: Option<&Path>) -> Result<Traces> {
+        let read = |path: Option<PathBuf>| {
+            let found = path.filter(|it| it.exists()).map(|it| Options::read_stored(&it));
+            found.transpose()
+        };
+        let files = self.logs.guardians_files(host);
+        let loaded =
+            latest_loaded(&files).map(|(text, _)| Options::of_guardians(text)).transpose()?;
+        let mut own = read(self.configs.get(&host).cloned())?;
+        let mut copy = None;
+        if own.is_none() {
+            copy = read(configs.map(|it| it.join(host_name(host)).with_extension("toml")))?;
+            own = match (copy.clone(), &loaded) {
+                (Some((copy, account)), Some((loaded, _))) => {
+                    let options = copy.with_access_of(loaded);
+                    let changes = name_changes(&copy, &options, "From its guardians it has");
+                    Some((options, account + &changes))
+                }
+                (copy, _) => copy,
+            };
+        }
+        Ok(Traces {
+            loaded,
+            own,
+            copies: Vec::from_iter(copy),
+            has_log: self.logs.has(host),
+            has_other_users: false,
+        })
+    }
+
+    /// Each host's own if any trace of its config is left, or else what the others share.
+    fn options(&self, new: &Cluster, configs: Option<&Path>) -> Result<BTreeMap<HostId, Found>> {
         if let Some(configs) = configs {
             fs::read_dir(configs).with_context(|| format!("cannot read {}", configs.display()))?;
         }
-        let mut known = BTreeMap::new();
-        for host in self.cluster.present() {
-            let own = self.configs.get(&host).cloned();
-            let copy = configs.map(|it| it.join(host_name(host)).with_extension("toml"));
-            if let Some(path) = own.into_iter().chain(copy).find(|path| path.exists()) {
-                known.insert(host, Options::read_stored(&path)?);
-            }
-        }
+        let traces = self.cluster.present().map(|host| Ok((host, self.traces(host, configs)?)));
+        let traces = traces.collect::<Result<BTreeMap<_, _>>>()?;
+        let known = traces.iter().filter_map(|(&host, it)| {
+            Some((host, it.own.as_ref().or(it.loaded.as_ref())?.0.clone()))
+        });
+        let known = BTreeMap::from_iter(known);
         ensure!(
-            !known.is_empty() || configs.is_some(),
+            traces.values().any(|it| it.own.is_some()) || configs.is_some(),
             "no amalgam.toml is left, so the new hosts would lack their [access], [limits], [settings] \
              and metrics. Put each into its host's directory, or name a directory of them with \
              --configs; an empty one gives the defaults"
         );
-        let options = |host: HostId| {
+        let mut all = BTreeMap::new();
+        for (host, mut traces) in traces {
             let address = &new.hosts[host as usize].address;
-            let moved = |host, it: &Options| it.clone().moved(self.member(host), address);
-            if let Some((own, account)) = known.get(&host) {
-                return (host, (moved(host, own), account.clone()));
-            }
-            let others = known.iter().map(|(&other, (options, _))| moved(other, options));
-            let neighbours = self.cluster.present().filter(|&other| other != host);
-            let neighbours = neighbours.map(|other| &new.hosts[other as usize].address);
-            (host, Consensus::of(others, address, neighbours).into_options())
-        };
-        let mut all = BTreeMap::from_iter(self.cluster.present().map(options));
+            let moved = |host, it: Options| it.moved(self.member(host), address);
+            let shared = || {
+                let others = known.iter().map(|(&other, it)| moved(other, it.clone()));
+                let neighbours = self.cluster.present().filter(|&other| other != host);
+                let neighbours = neighbours.map(|other| &new.hosts[other as usize].address);
+                Ok(Consensus::of(others, address, neighbours).into_options())
+            };
+            traces.has_other_users = known.values().any(Options::has_access);
+            // With an empty directory of configs, the operator has asked for the defaults.
+            traces.has_log &= !known.is_empty();
+            let (options, account) = traces.into_config(shared)?;
+            let options = if known.contains_key(&host) { moved(host, options) } else { options };
+            all.insert(host, (options, account));
+        }
         // Hosts that had a machine each may share one now.
         let mut ports = BTreeSet::new();
         for (&host, (options, account)) in &mut all {

@@ -14,7 +14,7 @@ use crate::{
     chore::Chore,
     durably::{self, SECRET},
     links::{ConnectionId, Links},
-    setup::host_name,
+    setup::ward_config_name,
 };
 
 /// This bounds what a peer can make a host store. A longer config is not passed on.
@@ -74,7 +74,7 @@ impl WardConfigs {
     }
 
     fn file(&self, ward: HostId) -> PathBuf {
-        self.cluster_file.with_file_name(format!("config-of-{}", host_name(ward)))
+        self.cluster_file.with_file_name(ward_config_name(ward))
     }
 
     pub fn flush(&mut self, now: Time) {

@@ -106,7 +106,7 @@ impl Collector for Scrape {
         page.streams(streams)?;
         let known = servers.iter().filter(|it| it.presence() != Presence::Unseen).map(|it| {
             let labels = [("server", it.name.clone()), ("service", it.service().into())];
-            (labels, (it.presence() == Presence::Running).into())
+            (labels, (it.presence() == Presence::Running && it.closure.is_none()).into())
         });
         page.gauges("server_up", "Whether a server that is not retired takes calls here", known)?;
         page.counter(

@@ -7,7 +7,7 @@ use super::Backup;
 use crate::configs::Fetched;
 use amalgam_daemon::{
     backup::{Host, Manifest},
-    setup::Options,
+    setup::name_changes,
 };
 
 impl Backup {
@@ -20,7 +20,7 @@ impl Backup {
             let config = match fetched.configs.get(&host) {
                 Some((_, text)) => Some(text.clone()),
                 None if is_removed => None,
-                None => self.substitute_config(host, &fetched, &mut notes)?,
+                None => Some(self.substitute_config(host, &fetched, &mut notes)?),
             };
             // The present guardians, so that a fleet which has grown is restored with six replicas.
             let mut member = member.clone();
@@ -43,31 +43,25 @@ impl Backup {
         })
     }
 
-    /// The operator's copy, with the changes that the other hosts have had since. A revoked right must not come back.
+    /// The one that the host has last loaded, with the changes that the other hosts have had since. A revoked right must
+    /// not come back.
     fn substitute_config(
         &self,
         host: HostId,
         fetched: &Fetched,
         notes: &mut Vec<String>,
-    ) -> Result<Option<String>> {
+    ) -> Result<String> {
         let why = fetched.failures.get(&host).map_or("it is down".into(), |it| format!("{it:#}"));
-        let lack = format!("host {host} has not given its config ({why})");
-        let kept =
-            self.fleet.kept_config(host).and_then(|it| Some((Options::read(&it).ok()?.0, it)));
-        let Some((options, path)) = kept else {
-            notes.push(format!("{lack}, so a restore gives it what the others share"));
-            return Ok(None);
-        };
-        let keys = &fetched.outdated[&host];
-        let changes = match Vec::from_iter(keys.iter().cloned()).join(", ") {
-            keys if keys.is_empty() => keys,
-            keys => format!(", with the other hosts' {keys}"),
-        };
-        notes.push(format!("{lack}, so the cut has {}{changes}", path.display()));
-        let others = self.fleet.consensus(fetched, Some(host), self.fleet.address(host)).agreed;
-        options
-            .updated(keys, &others)
-            .config_text(&self.fleet.cluster.hosts[host as usize].name)
-            .map(Some)
+        let others = self.fleet.consensus(fetched, Some(host), self.fleet.address(host));
+        let (traces, _) = self.fleet.traces(host, fetched)?;
+        // The host may have had such a change too, after the operator's copy was made.
+        let copied = traces.copies.first().map(|(it, _)| it.by_key()).unwrap_or_default();
+        let (options, account) = traces.into_config(|| Ok(others.clone().into_options()))?;
+        let (own, mut keys) = (options.by_key(), fetched.outdated[&host].clone());
+        keys.retain(|key| own.get(key) == copied.get(key));
+        let updated = options.updated(&keys, &others.agreed);
+        let changes = name_changes(&options, &updated, "The other hosts have since changed");
+        notes.push(format!("host {host} has not given its config ({why}). {account}{changes}"));
+        updated.config_text(&self.fleet.cluster.hosts[host as usize].name)
     }
 }

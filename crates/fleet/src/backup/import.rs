@@ -47,6 +47,7 @@ impl Fleet {
             "this cut has only a part of {old_name:?}, whose own restore was unfinished then; \
              restore the service that it came from"
         );
+        self.ensure_copy_is_guarded(cut, (old_host, old_name), (host, name))?;
         // Nothing is written unless all of it is intact.
         for records in cut.records(old_host, old_name, stream.tail) {
             ensure!(
@@ -76,6 +77,30 @@ impl Fleet {
         let collected = settlement.collected.into_iter().filter(|it| next <= it.lsn);
         importer.send(&Vec::from_iter(collected.map(shown)))?;
         importer.order(&[], true).map(drop)
+    }
+
+    /// A copy under a new name would be open to every client, unless its host lists the callers of that name.
+    fn ensure_copy_is_guarded(
+        &self,
+        cut: &Cut,
+        (old_host, old_name): (HostId, &str),
+        (host, name): (HostId, &str),
+    ) -> Result<()> {
+        if !cut.may_list_callers(old_host, old_name)? {
+            return Ok(());
+        }
+        let fetched = self.fetch_configs();
+        let (file, _) = fetched
+            .configs
+            .get(&host)
+            .with_context(|| format!("host {host} has not given its config"))?;
+        let loaded = self.traces(host, &fetched)?.0.loaded;
+        ensure!(
+            file.lists_callers(name) && loaded.is_none_or(|(it, _)| it.lists_callers(name)),
+            "{old_name:?} was only for the callers on its list, and {name:?} would be open to all. Give \
+             host {host} an [access.calls.{name}], reload it, and run this again"
+        );
+        Ok(())
     }
 }
 

@@ -14,6 +14,7 @@ use std::{
 };
 
 use amalgam_core::{
+    Fate, Service,
     backup::{BUSY_WITH_ANOTHER, Ledgers},
     ledger::Ledger,
     replica::{last_resort_epoch, quorum},
@@ -149,11 +150,10 @@ impl Backup {
     /// A restored cluster knows of no last resort. So a service that waits for the operator's consent after one is
     /// marked as outdated, and goes on waiting there.
     fn keep_doubts(&self, manifest: &mut Manifest, ledgers: &Ledgers) {
-        for name in self.fleet.services_in_doubt() {
-            for naming in manifest.services.iter_mut().filter(|it| it.name == name) {
-                let home = ledgers.0.get(&ledgers.home(naming.first, &naming.server));
-                let newest = home.and_then(|it| it.copy(&naming.server)).map_or(0, |it| it.number);
-                (naming.given_up_after, naming.outdated) = (None, Some(newest));
+        for service in self.fleet.services_in_doubt() {
+            let (name, highest) = (&service.name, ledgers.highest_copy(&service));
+            for naming in manifest.services.iter_mut().filter(|it| it.name == *name) {
+                *naming = Service::inherit(naming, Fate::InDoubt, highest);
             }
             manifest.notes.push(format!(
                 "the newest copy of the service {name} may have been in a log that was founded anew, so \

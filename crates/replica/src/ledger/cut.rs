@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use amalgam_wire::{HostId, Outcome, TxnId, record::Loss};
 
-use crate::ledger::{Ledger, Settlement};
+use crate::{
+    Service,
+    ledger::{Ledger, Settlement},
+};
 
 /// The ledger of each log at a cut, by host.
 #[derive(Default)]
@@ -45,6 +48,12 @@ impl Ledgers {
         let copies = self.0.iter().filter_map(|(&host, it)| Some((host, it.copy(server)?)));
         let newest = copies.filter(|(_, it)| it.first == first).max_by_key(|(_, it)| it.number);
         newest.map_or(first, |(host, _)| host)
+    }
+
+    /// The number of that copy, or 0.
+    pub fn highest_copy(&self, service: &Service) -> u64 {
+        let home = self.0.get(&self.home(service.first, &service.server));
+        home.and_then(|it| it.copy(&service.server)).map_or(0, |it| it.number)
     }
 
     /// Whether this server has records, and those are neither a part of a service's copy nor an old one.

@@ -56,7 +56,7 @@ use self::{
 };
 pub use self::{
     event::{Event, Standing, Ticket},
-    group::{census_panel, last_resort_epoch, was_refounded_since},
+    group::{EPOCHS_PER_CHANGE, census_panel, last_resort_epoch},
     haste::Haste,
     inspect::Examined,
     operator::Report,

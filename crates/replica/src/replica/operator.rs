@@ -238,9 +238,9 @@ impl Replicas {
         self.changed_rosters().filter_map(terms).collect()
     }
 
-    /// Whether the last resort has founded a group anew after the map had so many changes.
-    pub fn was_refounded_since(&self, group: HostId, changes: u64) -> bool {
-        self.roster(group).is_some_and(|it| super::was_refounded_since(&it, changes))
+    /// The epoch in which the last resort has founded a group anew, as far as this host knows, or 0.
+    pub fn last_resort_of(&self, group: HostId) -> u64 {
+        self.roster(group).map_or(0, |it| super::last_resort_epoch(&it))
     }
 
     /// Whether the birth host's log has begun a new generation since, other than by its latest last resort. That skips

@@ -18,14 +18,12 @@ pub fn draw_service(dice: &mut Dice, first: HostId, hosts: u32) -> Service {
         candidates.extend(Some(host).filter(|it| !candidates.contains(it)));
     }
     Service {
-        given_up_after: None,
-        given_up_at: 0,
-        outdated: None,
         name: ROAMING.into(),
         server: ROAMING.into(),
         first,
         candidates,
         hosts: (0..hosts).collect(),
+        ..Service::default()
     }
 }
 

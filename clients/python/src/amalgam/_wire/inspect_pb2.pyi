@@ -142,7 +142,7 @@ class Report(_message.Message):
     def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ..., slow: _Optional[_Iterable[_Union[Slow, _Mapping]]] = ..., heirs: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., servers: _Optional[_Iterable[_Union[Server, _Mapping]]] = ..., long_calls: _Optional[_Iterable[_Union[Delay, _Mapping]]] = ..., long_waits: _Optional[_Iterable[_Union[Delay, _Mapping]]] = ...) -> None: ...
 
 class Server(_message.Message):
-    __slots__ = ("name", "presence", "service", "bytes", "process", "successors", "lists_callers")
+    __slots__ = ("name", "presence", "service", "bytes", "process", "successors", "lists_callers", "closure", "obstacle")
     NAME_FIELD_NUMBER: _ClassVar[int]
     PRESENCE_FIELD_NUMBER: _ClassVar[int]
     SERVICE_FIELD_NUMBER: _ClassVar[int]
@@ -150,6 +150,8 @@ class Server(_message.Message):
     PROCESS_FIELD_NUMBER: _ClassVar[int]
     SUCCESSORS_FIELD_NUMBER: _ClassVar[int]
     LISTS_CALLERS_FIELD_NUMBER: _ClassVar[int]
+    CLOSURE_FIELD_NUMBER: _ClassVar[int]
+    OBSTACLE_FIELD_NUMBER: _ClassVar[int]
     name: str
     presence: Presence
     service: str
@@ -157,7 +159,9 @@ class Server(_message.Message):
     process: Process
     successors: int
     lists_callers: bool
-    def __init__(self, name: _Optional[str] = ..., presence: _Optional[_Union[Presence, str]] = ..., service: _Optional[str] = ..., bytes: _Optional[int] = ..., process: _Optional[_Union[Process, _Mapping]] = ..., successors: _Optional[int] = ..., lists_callers: _Optional[bool] = ...) -> None: ...
+    closure: str
+    obstacle: str
+    def __init__(self, name: _Optional[str] = ..., presence: _Optional[_Union[Presence, str]] = ..., service: _Optional[str] = ..., bytes: _Optional[int] = ..., process: _Optional[_Union[Process, _Mapping]] = ..., successors: _Optional[int] = ..., lists_callers: _Optional[bool] = ..., closure: _Optional[str] = ..., obstacle: _Optional[str] = ...) -> None: ...
 
 class Delay(_message.Message):
     __slots__ = ("txn", "server", "took_ms", "key", "holder")

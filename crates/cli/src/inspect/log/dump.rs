@@ -47,9 +47,7 @@ pub fn run(args: Args) -> Result<bool> {
         }
     })?;
     written.and_then(|()| out.flush())?;
-    damage
-        .as_ref()
-        .inspect(|why| eprintln!("The log is damaged, or is being written, here: {why}"));
+    damage.as_ref().inspect(|why| eprintln!("The log is damaged here: {why}"));
     Ok(damage.is_none())
 }
 

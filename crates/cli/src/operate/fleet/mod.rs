@@ -440,5 +440,5 @@ fn doubt_advice(fleet: &Fleet) -> String {
              opens nor fails over until you run `amalgam service move {name} --to HOST --accept-data-loss`."
         )
     };
-    fleet.services_in_doubt().into_iter().map(advice).collect()
+    fleet.services_in_doubt().into_iter().map(|it| advice(it.name)).collect()
 }

@@ -51,8 +51,8 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
+pub use self::succession::{EPOCHS_PER_CHANGE, last_resort_epoch};
 pub(super) use self::succession::{LEAP, last_resort_term};
-pub use self::succession::{last_resort_epoch, was_refounded_since};
 use self::{
     backfill::Backfill,
     census::Census,

@@ -25,11 +25,6 @@ pub fn last_resort_epoch(roster: &Roster) -> u64 {
     if roster.survivors.is_empty() { roster.founded } else { roster.founded / LEAP * LEAP }
 }
 
-/// Whether that happened after the map had so many changes.
-pub fn was_refounded_since(roster: &Roster, changes: u64) -> bool {
-    last_resort_epoch(roster) / EPOCHS_PER_CHANGE > changes
-}
-
 /// The last resort of this epoch begins in no earlier term, since its founder may have forgotten all terms.
 pub fn last_resort_term(map: &Placement, epoch: u64) -> u64 {
     map.descent().map_or(0, |it| it.first_term).saturating_add(epoch)

@@ -98,10 +98,10 @@ impl<S: Storage> Rescue<S> {
         rosters.map(|roster| roster.members.len()).max().unwrap_or(1)
     }
 
-    /// Whether the last resort has founded a group anew after the map had so many changes.
-    pub fn was_refounded_since(&self, group: HostId, changes: u64) -> bool {
-        let mut rosters = self.disks.iter().filter_map(|it| it.directory.roster(group));
-        rosters.any(|it| crate::replica::was_refounded_since(&it, changes))
+    /// The epoch in which the last resort has founded a group anew, or 0.
+    pub fn last_resort_of(&self, group: HostId) -> u64 {
+        let rosters = self.disks.iter().filter_map(|it| it.directory.roster(group));
+        rosters.map(|it| crate::replica::last_resort_epoch(&it)).max().unwrap_or(0)
     }
 
     /// None if no disk has an entry of this host's log.

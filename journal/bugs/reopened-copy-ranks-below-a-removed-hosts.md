@@ -1,0 +1,21 @@
+---
+state: fixed
+---
+# After a service had opened with an old copy, every cut gave a removed host's copy in its place
+
+Found by an independent check, on real processes.
+
+## How it showed
+`restore --service` gave data from before the last resort, although the service had committed since.
+
+## The cause
+Only a copy that began empty made its number leap. One that went on from an old copy counted on from there, below the removed host's.
+
+## The fix
+Every copy that opens after a consent leaps. A serving copy that lies below the leap takes a new number at once, so a fleet mends itself when it is upgraded.
+
+## What it costs
+Cuts that 0.4.0 took in that state still give the removed host's copy.
+
+## Tests
+`a_service_that_has_opened_with_an_old_copy_outranks_a_removed_hosts_later_one`, and the model.
