@@ -73,6 +73,8 @@ impl Request {
             Self::HandOver(_) | Self::Issue(_) | Self::Recall(_) => {}
             // These are not passed on as they are. The detector and the inspector bound their copies.
             Self::Deadlock(_) | Self::Inspect(_) => {}
+            // The daemon replaces all of it but the number.
+            Self::AskRights(_) => {}
             // These hold only numbers. They are listed so that a new request cannot be overlooked.
             Self::Hello(_)
             | Self::Commit(_)

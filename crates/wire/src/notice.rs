@@ -13,6 +13,7 @@ impl Notice {
             Self::Finished(it) => Some(it.tag),
             Self::Known(it) => Some(it.tag),
             Self::FirstHost(it) => Some(it.tag),
+            Self::CallerRights(it) => Some(it.tag),
             Self::Issued(it) => Some(it.tag),
             Self::Attached(it) => Some(it.tag),
             Self::Forced(it) => Some(it.tag),

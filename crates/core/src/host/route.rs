@@ -3,7 +3,9 @@
 use amalgam_wire::{
     Abort, HostId, Marks, Reason, VERSION,
     deadlock::to_detector,
-    local::{AskOutcome, FirstHost, HandOver, Refused, Request, Status, Terminate, Welcome},
+    local::{
+        AskOutcome, CallerRights, FirstHost, HandOver, Refused, Request, Status, Terminate, Welcome,
+    },
     peer::{Call, Message, Objection, Ping, Pong},
 };
 
@@ -163,6 +165,7 @@ impl Host {
                         restored_in,
                         rescued_in,
                         takes_attendance: Some(true),
+                        tells_rights: Some(true),
                     },
                 );
             }
@@ -195,6 +198,14 @@ impl Host {
                 if let Some(call) = self.routes.resolve(cx, txns, session, call) {
                     self.make_call(session, call, None);
                 }
+            }
+            Request::AskRights(ask) => {
+                let (server, cx) = (cx.servers.of(session), &mut cx.for_txns());
+                let terms = (ask.user.as_ref(), false);
+                let is_read_only =
+                    server.and_then(|it| cx.rights.judge(cx, &cx.servers[it], terms, &[]).ok());
+                let (may_read, may_write) = (is_read_only.is_some(), is_read_only == Some(false));
+                cx.out.notify(session, CallerRights { tag: ask.tag, may_read, may_write });
             }
             Request::AskFirstHost(ask) => {
                 let service = cx.config.placement.service_at(ask.host, &ask.service);

@@ -65,6 +65,10 @@ impl Guard {
                 self.check(client, Resource::Requests)
             }
             Request::Redeem(_) => self.check_token(client),
+            Request::AskRights(ask) => {
+                ask.user = ask.user.as_ref().map(|it| self.name_user(it.uid));
+                Ok(())
+            }
             Request::TakeOver(_) => self.check_transactions(client, &is_active),
             // Forces too, since a server's callers can use up its requests. The core bounds them.
             _ => Ok(()),
@@ -179,6 +183,7 @@ impl Guard {
             Request::Attach(it) => (it.tag, PLAIN),
             Request::Seize(it) => (it.tag, PLAIN),
             Request::AskFirstHost(it) => (it.tag, PLAIN),
+            Request::AskRights(it) => (it.tag, PLAIN),
             Request::Follow(it) => (it.tag, PLAIN),
             Request::Force(it) => (it.tag, PLAIN),
             Request::Scan(it) => (it.tag, PLAIN),

@@ -141,6 +141,14 @@ impl Guard {
         rights::Client { identity: shown.into(), is_reader, is_limited }
     }
 
+    /// How a call by this user of the machine would be shown to a server.
+    fn name_user(&self, uid: u32) -> amalgam_wire::Identity {
+        let is_trusted = uid == 0 || uid == nix::unistd::geteuid().as_raw();
+        let identity = Identity { pid: 0, uid, groups: Vec::new(), is_trusted };
+        let user = self.access.name_of(&identity).unwrap_or_default().into();
+        amalgam_wire::Identity { user, uid, host: self.host, server: None }
+    }
+
     /// `room` is how many connections the daemon can have. Nobody gets more than half of them.
     pub fn admit(&mut self, identity: Identity, room: usize) -> Result<Client, String> {
         let Identity { pid, uid, is_trusted, .. } = identity;

@@ -65,6 +65,7 @@ struct State {
     /// The term in which its cluster began, if that was restored or rescued.
     first_term: u64,
     takes_attendance: bool,
+    tells_rights: bool,
     host: HostId,
 }
 
@@ -158,6 +159,7 @@ impl Link {
             Notice::Welcome(welcome) => {
                 link.state().host = welcome.host;
                 link.state().takes_attendance = welcome.takes_attendance();
+                link.state().tells_rights = welcome.tells_rights();
                 link.state().first_term = welcome.restored_in().max(welcome.rescued_in());
                 Ok((link, socket, welcome))
             }
@@ -168,6 +170,11 @@ impl Link {
     /// An earlier daemon would close the connection.
     pub fn takes_attendance(&self) -> bool {
         self.state().takes_attendance
+    }
+
+    /// The same.
+    pub fn tells_rights(&self) -> bool {
+        self.state().tells_rights
     }
 
     /// Sends a request that has no answer.

@@ -8,8 +8,8 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, Reason,
-    local::{AskFirstHost, Attendance, Notice, Redeem},
+    Abort, Identity, Reason,
+    local::{AskFirstHost, AskRights, Attendance, Notice, Redeem},
 };
 use bytes::Bytes;
 use futures::{
@@ -86,6 +86,22 @@ impl<T> Door<T> {
     pub fn say_unattended(&self, is_unattended: bool) {
         if let Some(visitors) = lock(&self.0).as_ref().filter(|it| it.link.takes_attendance()) {
             visitors.link.send(Attendance { is_unattended });
+        }
+    }
+
+    /// For a proxy: whether the server's list of callers lets this user of the machine write, or nothing if it may not
+    /// even read. A daemon of 0.4.0 cannot be asked, and then everybody may write.
+    #[doc(hidden)]
+    pub async fn may_write(&self, uid: Option<u32>) -> Result<Option<bool>> {
+        let link = lock(&self.0).as_ref().map(|it| it.link.clone());
+        let link = link.ok_or_else(|| Error::Disconnected("the server has not started".into()))?;
+        if !link.tells_rights() {
+            return Ok(Some(true));
+        }
+        let user = uid.map(|uid| Identity { uid, ..Identity::default() });
+        match link.ask(|tag| AskRights { tag, user }).await? {
+            Notice::CallerRights(rights) => Ok(rights.may_read.then_some(rights.may_write)),
+            other => Err(unexpected(other)),
         }
     }
 
