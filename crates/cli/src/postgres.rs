@@ -57,6 +57,9 @@ pub struct Args {
     /// Declare a setting of your own that clients or stored code use, such as app.tenant. Repeat it for each
     #[arg(long = "setting", value_name = "NAME", value_delimiter = ',')]
     settings: Vec<String>,
+    /// Vouch that dynamic SQL, and functions in languages such as Python, use no other setting of your own
+    #[arg(long)]
+    all_settings_declared: bool,
     /// Let this service be the database's first. HOST is the one for which the database was made
     #[arg(long, value_name = "NAME@HOST")]
     adopted_by: Option<String>,
@@ -102,6 +105,9 @@ impl Args {
         let mut database = Database::new(&self.database)?.with_connections(self.connections.into());
         for name in &self.settings {
             database = database.with_setting(name.trim())?;
+        }
+        if self.all_settings_declared {
+            database = database.with_all_settings_declared();
         }
         if let Some(service) = &self.adopted_by {
             database = database.adopted_by(service);

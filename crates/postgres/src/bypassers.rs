@@ -24,9 +24,8 @@ impl Bypassers {
     pub async fn read(adapter: &Adapter, own: &[i32]) -> Result<Self, Trouble> {
         let read = async || {
             let rows = adapter.watch.lookout.ask(adapter, WAITS, own).await?;
-            Ok::<_, Trouble>(Self(
-                rows.iter().map(|it| (it.get(0), (it.get(1), it.get(2)))).collect(),
-            ))
+            let waits = rows.iter().map(|it| Ok((it.get(0)?, (it.get(1)?, it.get(2)?))));
+            waits.collect::<Result<_, Trouble>>().map(Self)
         };
         let (Self(mut first), Self(second)) = (read().await?, read().await?);
         first.retain(|pid, wait| second.get(pid).is_some_and(|it| it.0 == wait.0));

@@ -308,7 +308,7 @@ impl Locking<'_> {
                     keys.values.remove(&keys.found(&row));
                 }
             }
-            rows.add(keyed.table.root_id, Some(keys));
+            rows.add(keyed.table.root.id, Some(keys));
         }
         Ok(rows)
     }

@@ -6,6 +6,8 @@ use tokio_postgres::types::Type;
 use crate::{
     connection::{Connection, Trouble},
     declared::read_by_tree,
+    record::Record,
+    relation::{Relation, label},
     shape::{OnConflict, Shape, Verb, quote},
     values::{Class, literal},
 };
@@ -76,9 +78,10 @@ pub struct Table {
     pub id: u32,
     /// With its schema.
     pub name: String,
-    /// The same for the whole table, if this is a partition.
-    pub root: String,
-    pub root_id: u32,
+    /// See [`label`].
+    pub label: String,
+    /// The whole table, if this is a partition.
+    pub root: Relation,
     /// In the order in which an `INSERT` without names fills them.
     pub columns: Vec<Column>,
     /// The unique keys, each as places in `columns`.
@@ -96,6 +99,8 @@ pub struct Table {
     pub rests_on_code: bool,
     /// The statement names a function of the user's.
     pub calls_code: bool,
+    /// A default or a check uses a sequence, and the database has one that is unlogged.
+    pub may_use_unlogged: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -141,20 +146,24 @@ impl Table {
 
     pub async fn of(shape: &Shape, connection: &Connection) -> Result<Option<Self>, Trouble> {
         let rows = connection.query(&question(shape), &[]).await?;
-        let Some(row) = rows.first() else { return Ok(None) };
-        let list = |name| row.get::<_, Option<Vec<String>>>(name).unwrap_or_default();
-        let (names, keys) = (list("names"), list("keys"));
+        // It has nulls if the table has just been dropped. The statement itself will then say so.
+        Ok(rows.first().and_then(|row| Self::read(row, shape, connection).ok()?))
+    }
+
+    fn read(row: &Record, shape: &Shape, connection: &Connection) -> Result<Option<Self>, Trouble> {
+        let (names, keys): (Vec<String>, Vec<String>) = (row.get("names")?, row.get("keys")?);
+        let trees = row.get("trees")?;
         // The proxy refuses an undeclared setting once it has found all of a statement's code.
         let reads_undeclared = connection.declared.as_ref().is_some_and(|declared| {
-            read_by_tree(row.get("trees")).any(|it| it.is_none_or(|it| !declared.allows(&it)))
+            read_by_tree(trees).any(|it| it.is_none_or(|it| !declared.allows(&it)))
         });
-        if names.is_empty() || reads_undeclared {
+        if reads_undeclared {
             return Ok(None);
         }
-        let (types, numbers): (Vec<u32>, Vec<i16>) = (row.get("types"), row.get("numbers"));
-        let columns = names.into_iter().zip(types).zip(row.get::<_, Vec<bool>>("is_in_key"));
-        let columns = columns.zip(row.get::<_, Vec<Option<i32>>>("indexed"));
-        let columns = columns.zip(row.get::<_, Vec<u32>>("kinds")).map(
+        let (types, numbers): (Vec<u32>, Vec<i16>) = (row.get("types")?, row.get("numbers")?);
+        let columns = names.into_iter().zip(types).zip(row.get::<Vec<bool>>("is_in_key")?);
+        let columns = columns.zip(row.get::<Vec<Option<i32>>>("indexed")?);
+        let columns = columns.zip(row.get::<Vec<u32>>("kinds")?).map(
             |((((name, plain), is_in_key), rank), kind)| Column {
                 indexed: rank.map_or(Indexed::No, |it| {
                     [Indexed::ForWriters, Indexed::Later, Indexed::First][it as usize]
@@ -171,23 +180,24 @@ impl Table {
             (0..numbers.len()).filter(is_listed).collect()
         };
         let table = Self {
-            id: row.get("oid"),
-            name: row.get("name"),
-            root: row.get("root"),
-            root_id: row.get("root_id"),
+            id: row.get("oid")?,
+            name: row.get("name")?,
+            label: label(row.get("name")?),
+            root: Relation::new(row.get("root_id")?, row.get("root")?),
             columns: columns.collect(),
             keys: keys.iter().map(key).collect(),
-            triggers: match row.get("after_the_lock") {
+            triggers: match row.get("after_the_lock")? {
                 None => Triggers::None,
                 Some(true) => Triggers::AfterTheLock,
                 Some(false) => Triggers::Any,
             },
-            is_aggregated: row.get("is_aggregated"),
-            can_defer: row.get("can_defer"),
-            can_lock: row.get("can_lock"),
-            can_lock_sets: row.get("can_lock_sets"),
-            rests_on_code: row.get("rests_on_code"),
-            calls_code: row.get("calls_code"),
+            is_aggregated: row.get("is_aggregated")?,
+            can_defer: row.get("can_defer")?,
+            can_lock: row.get("can_lock")?,
+            can_lock_sets: row.get("can_lock_sets")?,
+            rests_on_code: row.get("rests_on_code")?,
+            calls_code: row.get("calls_code")?,
+            may_use_unlogged: row.get("may_use_unlogged")?,
         };
         let inserted = shape.insert.iter().flat_map(|it| &it.columns);
         let mut named = shape.assigned.iter().map(|it| &it.0).chain(inserted).chain(&shape.fields);
@@ -225,7 +235,9 @@ fn question(shape: &Shape) -> String {
                 has_table_privilege(t.oid, 'SELECT') AND has_table_privilege(t.oid, 'UPDATE') AS can_lock_sets,
                 EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t.oid AND tgdeferrable) AS can_defer,
                 has_table_privilege(t.oid, '{rights}') AS can_lock, {RESTS_ON_CODE} AS rests_on_code,
-                EXISTS (SELECT FROM pg_proc WHERE proname = ANY({calls}) AND oid >= 16384) AS calls_code
+                EXISTS (SELECT FROM pg_proc WHERE proname = ANY({calls}) AND oid >= 16384) AS calls_code,
+                {trees} ~ ':funcid (1574|1576|1765) ' AND EXISTS (
+                    SELECT FROM pg_sequence JOIN pg_class s ON s.oid = seqrelid WHERE s.relpersistence = 'u') AS may_use_unlogged
          FROM pg_class t, {COLUMNS_AND_KEYS}
          WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind IN ('r', 'p') AND relname <> 'amalgam_commits'
            AND NOT (relhassubclass AND relkind = 'r' OR relhasrules) AND NOT {HAS_UNNAMED_CALLS}
@@ -234,7 +246,7 @@ fn question(shape: &Shape) -> String {
            AND current_setting('transaction_read_only') = 'off'
            AND {calls_are_plain} AND {writes_are_plain} AND {}",
         literal(&shape.table),
-        shape.strings_are_read_alike()
+        shape.is_read_alike()
     )
 }
 

@@ -14,11 +14,11 @@ use std::collections::HashMap;
 use amalgam::{Caller, TxnId, locks::Blockers, server::Waits};
 use tokio::sync::watch;
 
-use crate::{keys::KEYS_MAX, values::Value};
+use crate::{keys::KEYS_MAX, relation::Relation, values::Value};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Claim {
-    table: String,
+    table: Relation,
     kind: Kind,
     /// By column. Nothing for a value that is not known.
     values: Vec<(String, Option<String>)>,
@@ -37,28 +37,31 @@ enum Kind {
 
 impl Claim {
     pub fn absence<'a>(
-        table: &str,
+        table: &Relation,
         key: impl Iterator<Item = (&'a str, &'a Value)>,
         is_exclusive: bool,
     ) -> Self {
         Self::new(table, Kind::Absence { is_exclusive }, key)
     }
 
-    pub fn insert<'a>(table: &str, row: impl Iterator<Item = (&'a str, &'a Value)>) -> Self {
+    pub fn insert<'a>(table: &Relation, row: impl Iterator<Item = (&'a str, &'a Value)>) -> Self {
         Self::new(table, Kind::Insert, row.filter(|it| *it.1 != Value::Unknown))
     }
 
-    pub fn change<'a>(table: &str, assigned: impl Iterator<Item = (&'a str, &'a Value)>) -> Self {
+    pub fn change<'a>(
+        table: &Relation,
+        assigned: impl Iterator<Item = (&'a str, &'a Value)>,
+    ) -> Self {
         Self::new(table, Kind::Change, assigned)
     }
 
     /// The creation of any key.
-    pub fn any(table: &str) -> Self {
-        Self { table: table.to_owned(), kind: Kind::Insert, values: Vec::new() }
+    pub fn any(table: &Relation) -> Self {
+        Self { table: table.clone(), kind: Kind::Insert, values: Vec::new() }
     }
 
     fn new<'a>(
-        table: &str,
+        table: &Relation,
         kind: Kind,
         values: impl Iterator<Item = (&'a str, &'a Value)>,
     ) -> Self {
@@ -71,7 +74,7 @@ impl Claim {
             };
             (column.to_owned(), value)
         });
-        Self { table: table.to_owned(), kind, values: values.collect() }
+        Self { table: table.clone(), kind, values: values.collect() }
     }
 
     fn is_absence(&self) -> bool {
@@ -228,12 +231,12 @@ impl Claimant<'_> {
         absences.len() <= room || absences.iter().filter(is_new).count() <= room
     }
 
-    pub fn has_absence_in(self, table: &str) -> bool {
+    pub fn has_absence_in(self, table: &Relation) -> bool {
         let state = self.claims.0.borrow();
         state
             .held
             .get(&self.serial)
-            .is_some_and(|it| it.absences.iter().any(|it| it.table == table))
+            .is_some_and(|it| it.absences.iter().any(|it| it.table == *table))
     }
 
     pub async fn take(self, claims: Vec<Claim>) {
@@ -287,11 +290,15 @@ impl Claimant<'_> {
 mod tests {
     use super::*;
 
+    fn table(id: u32) -> Relation {
+        Relation::new(id, "t".into())
+    }
+
     fn claim(kind: Kind, values: &[(&str, &str)]) -> Claim {
         let value =
             |text: &str| if text == "?" { Value::Unknown } else { Value::Exact(text.into()) };
         let values = Vec::from_iter(values.iter().map(|&(column, text)| (column, value(text))));
-        Claim::new("t", kind, values.iter().map(|(column, value)| (*column, value)))
+        Claim::new(&table(1), kind, values.iter().map(|(column, value)| (*column, value)))
     }
 
     #[test]
@@ -311,8 +318,8 @@ mod tests {
             (claim(shared, &key), false),
             (claim(exclusive, &key), true),
             (claim(exclusive, &[("c", "9")]), false),
-            (Claim::any("t"), true),
-            (Claim::any("u"), false),
+            (Claim::any(&Relation::new(1, "\"t\"".into())), true),
+            (Claim::any(&table(2)), false),
         ] {
             let absence = claim(shared, &key);
             assert_eq!(

@@ -6,19 +6,21 @@
 
 use std::collections::BTreeSet;
 
-use amalgam_sql::{Lexeme, lex, names_in, spelled_out, words};
-use tokio_postgres::Row;
+use amalgam_sql::{
+    Dynamic, Lexeme, dynamic_in, is_dynamic_name, lex, names_in, spelled_out, words,
+};
 
 use crate::{
-    connection::{Connection, Trouble},
-    declared::read_by_tree,
+    connection::{Connection, Parameters, Trouble},
+    declared::{made_by_tree, read_by_tree},
     query::Query,
+    record::column,
 };
 
 /// The parsed code of the tables that the transaction has locked, or with `$1` of all, and what needs no table.
 ///
 /// To print such code locks tables. So that is done only for the arguments of `set_config`, whose number is 2078.
-/// `$NEAR` lets it use the catalog's indexes.
+/// `$NEAR` lets it use the catalog's indexes, and `$KIND` may leave out what only a write runs.
 const ATTACHED: &str = "
     WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
     attached (id, is_for_writes, tree, rule, expression) AS (
@@ -40,7 +42,7 @@ const ATTACHED: &str = "
                       UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))
     SELECT DISTINCT CASE WHEN $1 OR strpos(tree, ':funcid 2078 ') = 0 THEN ''
                          ELSE concat(pg_get_ruledef(rule), pg_get_expr(expression, id)) END, tree
-    FROM attached WHERE tree IS NOT NULL AND ($1 OR id = 0 OR id = ANY(CASE
+    FROM attached WHERE tree IS NOT NULL AND $KIND AND ($1 OR id = 0 OR id = ANY(CASE
         WHEN is_for_writes THEN ARRAY(SELECT relation FROM held WHERE mode IN ('RowExclusiveLock', 'AccessExclusiveLock'))
         ELSE ARRAY(SELECT relation FROM held) END))";
 /// The user's functions with these names or numbers. Languages 12 to 14 are the internal one, C and SQL.
@@ -53,33 +55,60 @@ const FUNCTIONS: &str = "
            concat(prosqlbody, proargdefaults, (
                SELECT concat(':funcid ', aggtransfn::oid, ' :funcid ', aggfinalfn::oid) FROM pg_aggregate WHERE aggfnoid = p.oid)),
            oid, proparallel = 's' AND provolatile <> 'i' AND prolang > 13 AS is_for_workers,
-           provolatile = 'v' AND prolang NOT IN (12, 14, (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')) IS NOT FALSE AS is_foreign
-    FROM pg_proc p WHERE oid >= 16384 AND (proname = ANY($2::text[]::name[]) OR oid = ANY($3))";
+           provolatile = 'v' AND prolang NOT IN (12, 14) AND lanname <> 'plpgsql' AS is_foreign,
+           lanname = 'plpgsql' AS is_procedural, prolang > 14 AND lanname <> 'plpgsql' AS is_unreadable
+    FROM pg_proc p, LATERAL (SELECT lanname FROM pg_language l WHERE l.oid = prolang) AS language WHERE oid >= 16384 AND (proname = ANY($2::text[]::name[]) OR oid = ANY($3))";
 /// The names of PostgreSQL's own functions and tables.
 const BUILT_IN: &str = "SELECT proname::text FROM pg_proc WHERE oid = ANY($1)
                         UNION ALL SELECT oid::regclass::text FROM pg_class WHERE oid = ANY($1)";
+/// The tables and views with these names or numbers, and domains, whose checks have none.
+const NAMED: &str = "= ANY(ARRAY(SELECT oid FROM pg_class WHERE relname = ANY($2::text[]::name[])) || $3::oid[] || 0::oid)";
+/// How many levels of SQL within strings it reads.
+const DEPTH_MAX: usize = 8;
 const FIRST_USER_ID: u32 = 16384;
 
-/// These run SQL that is made as they go.
-const DYNAMIC: [&str; 5] =
-    ["execute", "query_to_xml", "query_to_xml_and_xmlschema", "ts_stat", "ts_rewrite"];
 /// These only store or name code.
 pub const DEFINITIONS: [&str; 6] = ["alter", "comment", "create", "drop", "grant", "revoke"];
 
+/// How much of the SQL that it runs is in its sources.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub enum Visibility {
+    #[default]
+    Whole,
+    /// All but some values, and the names of some tables or columns.
+    Commands,
+    /// It may run anything.
+    Hidden,
+}
+
+/// Whose attached code counts.
+#[derive(Clone, Copy, PartialEq)]
+enum Tables {
+    Locked,
+    All,
+    /// Those that it names, as far as they are only read.
+    Named,
+}
+
 #[derive(Default)]
 pub struct Code {
-    /// That of a `DO` block, and of all stored code.
+    /// That of all stored code, and each string that runs as SQL, such as a `DO` block's.
     pub sources: Vec<String>,
     /// All names in those, and in the statement.
     pub names: BTreeSet<String>,
     /// The settings that parsed code reads. Nothing for one whose name it computes.
     pub settings_read: BTreeSet<Option<String>>,
+    /// The same for those that it sets.
+    pub settings_made: BTreeSet<Option<String>>,
+    pub visibility: Visibility,
     /// It has a function of the user's.
     pub has_functions: bool,
     /// The same, without the triggers that are left for the end.
     pub has_immediate_functions: bool,
+    /// Some that is parsed has a value of one of the user's types.
+    pub has_own_types: bool,
     /// Some is volatile, and in a language that the adapter cannot read.
-    is_foreign: bool,
+    pub is_foreign: bool,
     /// Some may read tables from a parallel worker.
     pub is_for_workers: bool,
     /// Some that is parsed has a locking clause.
@@ -97,79 +126,128 @@ impl Code {
                 && lex(query.text).any(|it| it.is("select"))
         };
         if query.begins_with(&["do"]) {
-            code.is_foreign =
-                lex(query.text).any(|it| it.is("language")) && !query.mentions("plpgsql");
-            lex(query.text).filter_map(Lexeme::string).for_each(|it| code.add(it));
+            code.add_dynamic(query.text, false, 0);
+            // That is a block in another language.
+            code.is_foreign = code.sources.is_empty();
+            if code.is_foreign {
+                code.sources.extend(lex(query.text).filter_map(Lexeme::string));
+                code.names.extend(code.sources.iter().flat_map(|it| names_in(it)));
+            }
         } else if !query.begins_with(&DEFINITIONS) || fills_table() {
             code.names.extend(names_in(query.text));
+            if code.is_dynamic() {
+                code.add_dynamic(query.text, false, 0);
+            }
         }
         code
     }
 
     /// For a statement that has just run, and still has its locks.
     pub async fn after(query: Query<'_>, connection: &Connection) -> Result<Self, Trouble> {
-        Self::read(query, connection, false).await
+        Self::read(query, connection, Tables::Locked).await
     }
 
     /// For one whose tables are not known yet.
     pub async fn before(query: Query<'_>, connection: &Connection) -> Result<Self, Trouble> {
-        Self::read(query, connection, true).await
+        Self::read(query, connection, Tables::All).await
+    }
+
+    /// The same for one that will run read-only. It is whole only if its [`Visibility`] is.
+    pub async fn named_by(query: Query<'_>, connection: &Connection) -> Result<Self, Trouble> {
+        Self::read(query, connection, Tables::Named).await
     }
 
     async fn read(
         query: Query<'_>,
         connection: &Connection,
-        is_wide: bool,
+        tables: Tables,
     ) -> Result<Self, Trouble> {
         let mut code = Self::shown_by(query);
         let (mut words, mut ids) = (code.names.clone(), BTreeSet::new());
         code.sources.iter().for_each(|it| words.extend(words_in(it)));
-        let near = if is_wide {
-            "IS NOT NULL"
-        } else {
-            "= ANY(ARRAY(SELECT relation FROM held) || 0::oid)"
+        let (near, kind) = match tables {
+            Tables::Locked => ("= ANY(ARRAY(SELECT relation FROM held) || 0::oid)", "true"),
+            Tables::All => ("IS NOT NULL", "true"),
+            Tables::Named => (NAMED, "(id = 0 OR NOT is_for_writes)"),
         };
-        let (mut rows, mut found) = (
-            connection.query(&ATTACHED.replace("$NEAR", near), &[&is_wide]).await?,
-            BTreeSet::new(),
-        );
-        let (mut asked_words, mut asked_ids) = Default::default();
-        let is_deferred = |it: &mut Row| it.get::<_, &str>(1).starts_with(":deferred t");
-        let mut deferred = Some(Vec::from_iter(rows.extract_if(.., is_deferred)));
-        loop {
-            for row in &rows {
-                let source: String = row.get(0);
-                words.extend(names_in(&source).chain(words_in(&source)));
-                ids.extend(ids_in(row.get(1)));
-                code.settings_read.extend(read_by_tree(row.get(1)));
-                code.has_row_marks |= row.get::<_, &str>(1).contains("{ROWMARKCLAUSE");
-                code.add(source);
+        let attached = &ATTACHED.replace("$NEAR", near).replace("$KIND", kind);
+        let (is_unlocked, mut found) = (tables != Tables::Locked, BTreeSet::new());
+        let (mut pieces, mut deferred) = (Vec::new(), Vec::new());
+        if tables != Tables::Named {
+            for row in connection.query(attached, &[&is_unlocked]).await? {
+                let piece: (String, String, bool) = (row.get(0)?, row.get(1)?, false);
+                if piece.1.starts_with(":deferred t") { &mut deferred } else { &mut pieces }
+                    .push(piece);
             }
+        }
+        let (mut deferred, mut asked_words, mut asked_ids) =
+            (Some(deferred), BTreeSet::new(), BTreeSet::new());
+        loop {
+            for (source, tree, is_procedural) in pieces.drain(..) {
+                words.extend(names_in(&source).chain(words_in(&source)));
+                ids.extend(ids_in(&tree, &["funcid", "fnoid", ":relid"]));
+                code.has_own_types |=
+                    ids_in(&tree, &["type", "typeid"]).any(|it| it >= FIRST_USER_ID);
+                code.settings_read.extend(read_by_tree(&tree));
+                code.settings_made.extend(made_by_tree(&tree));
+                code.has_row_marks |= tree.contains("{ROWMARKCLAUSE");
+                code.add(source, is_procedural, 0);
+            }
+            words.extend(code.names.iter().cloned());
             let (new_words, new_ids) =
                 (Vec::from_iter(&words - &asked_words), Vec::from_iter(&ids - &asked_ids));
             if new_words.is_empty() && new_ids.is_empty() {
                 let Some(rest) = deferred.take() else { break };
-                (code.has_immediate_functions, rows) = (!found.is_empty(), rest);
+                (code.has_immediate_functions, pieces) = (!found.is_empty(), rest);
                 continue;
             }
             (asked_words, asked_ids) = (words.clone(), ids.clone());
-            rows = connection.query(FUNCTIONS, &[&is_wide, &new_words, &new_ids]).await?;
-            rows.retain(|it| found.insert(it.get::<_, u32>("oid")));
-            code.is_foreign |= rows.iter().any(|it| it.get("is_foreign"));
-            code.is_for_workers |= rows.iter().any(|it| it.get("is_for_workers"));
+            let asked: Parameters = &[&is_unlocked, &new_words, &new_ids];
+            if tables == Tables::Named {
+                for row in connection.query(attached, asked).await? {
+                    pieces.push((row.get(0)?, row.get(1)?, false));
+                }
+            }
+            for row in connection.query(FUNCTIONS, asked).await? {
+                if found.insert(row.get::<u32>("oid")?) {
+                    code.is_foreign |= row.get::<bool>("is_foreign")?;
+                    code.is_for_workers |= row.get::<bool>("is_for_workers")?;
+                    if row.get("is_unreadable")? {
+                        code.visibility = Visibility::Hidden;
+                    }
+                    pieces.push((row.get(0)?, row.get(1)?, row.get("is_procedural")?));
+                }
+            }
         }
         code.has_functions = !found.is_empty();
         let built_in = Vec::from_iter(ids.range(..FIRST_USER_ID));
         if !built_in.is_empty() {
             let rows = connection.query(BUILT_IN, &[&built_in]).await?;
-            code.add(Vec::from_iter(rows.iter().map(|it| it.get::<_, &str>(0))).join(","));
+            code.add(column::<&str>(&rows)?.join(","), false, 0);
         }
         Ok(code)
     }
 
-    fn add(&mut self, source: String) {
+    fn add(&mut self, source: String, is_procedural: bool, depth: usize) {
         self.names.extend(names_in(&source));
+        self.add_dynamic(&source, is_procedural, depth);
         self.sources.push(source);
+    }
+
+    /// Adds the SQL that this source runs from strings.
+    fn add_dynamic(&mut self, source: &str, is_procedural: bool, depth: usize) {
+        for dynamic in dynamic_in(source, is_procedural) {
+            match dynamic {
+                Dynamic::Constant(text) if depth < DEPTH_MAX => self.add(text, true, depth + 1),
+                Dynamic::Template(text) if depth < DEPTH_MAX => {
+                    if self.visibility == Visibility::Whole {
+                        self.visibility = Visibility::Commands;
+                    }
+                    self.add(text, true, depth + 1);
+                }
+                _ => self.visibility = Visibility::Hidden,
+            }
+        }
     }
 
     pub fn has_any(&self, names: &[&str]) -> bool {
@@ -177,7 +255,7 @@ impl Code {
     }
 
     pub fn is_dynamic(&self) -> bool {
-        self.has_any(&DYNAMIC)
+        self.names.iter().any(|it| is_dynamic_name(it))
     }
 
     /// Whether it may have a clause such as `FOR UPDATE`.
@@ -194,7 +272,7 @@ impl Code {
 
     /// Whether it may do what no source shows.
     pub fn is_opaque(&self) -> bool {
-        self.is_foreign || self.is_dynamic()
+        self.is_foreign || self.is_dynamic() || self.visibility == Visibility::Hidden
     }
 
     /// The strings in it and in its statement, from which it may make SQL or names.
@@ -211,9 +289,9 @@ fn words_in(source: &str) -> impl Iterator<Item = String> {
     BTreeSet::from_iter(words).into_iter().flat_map(|it| [it.to_ascii_lowercase(), it])
 }
 
-/// The functions and tables that parsed code uses.
-fn ids_in(tree: &str) -> impl Iterator<Item = u32> {
+/// The numbers that parsed code has in the fields whose names have these ends.
+fn ids_in(tree: &str, fields: &[&str]) -> impl Iterator<Item = u32> {
     let pairs = tree.split(' ').zip(tree.split(' ').skip(1));
-    let is_id = |field: &str| ["funcid", "fnoid", ":relid"].iter().any(|it| field.ends_with(it));
+    let is_id = |field: &str| fields.iter().any(|it| field.ends_with(it));
     pairs.filter(move |it| is_id(it.0)).filter_map(|it| it.1.parse().ok())
 }

@@ -14,8 +14,10 @@ use std::{
 use amalgam::Reason;
 use tokio::sync::watch;
 use tokio_postgres::{
-    AsyncMessage, Client, Config, NoTls, Row, SimpleQueryMessage, Statement,
-    config::TargetSessionAttrs, error::SqlState, types::ToSql,
+    AsyncMessage, Client, Config, NoTls, SimpleQueryMessage, Statement,
+    config::TargetSessionAttrs,
+    error::SqlState,
+    types::{FromSqlOwned, ToSql},
 };
 
 use crate::{
@@ -24,6 +26,7 @@ use crate::{
     dial, history, kept, loads, lock,
     raw::{Raw, Step},
     reasons::{describe, reason},
+    record::{Record, column, first},
     report::Report,
     restores::File,
     rivals,
@@ -249,8 +252,8 @@ impl Address {
                 }
             }
         });
-        let defaults = client.query_typed_one(DEFAULTS, &[]).await?;
-        let version: i32 = defaults.get("version");
+        let defaults = Record::from(client.query_typed_one(DEFAULTS, &[]).await?);
+        let version: i32 = defaults.get("version")?;
         if version < VERSION_MIN {
             return Err(Trouble::Unfit(format!(
                 "this is PostgreSQL {version}, and the adapter needs {VERSION_MIN} or later"
@@ -260,24 +263,24 @@ impl Address {
         if let Some(declared) = &self.declared {
             declared.introduce(&client).await?;
         }
-        let row = client.query_typed_one(GREETING, &[]).await?;
-        let origin: String = row.get("origin");
-        if row.get("is_standby") {
+        let row = Record::from(client.query_typed_one(GREETING, &[]).await?);
+        let origin: String = row.get("origin")?;
+        if row.get("is_standby")? {
             return Err(Trouble::Away("it is a standby"));
         }
-        if row.get("is_read_only")
+        if row.get("is_read_only")?
             && self.config.get_target_session_attrs() == TargetSessionAttrs::ReadWrite
         {
             return Err(Trouble::Away("it does not allow writes"));
         }
-        if !row.get::<_, bool>("can_prepare") {
+        if !row.get::<bool>("can_prepare")? {
             return Err(Trouble::Unfit(
                 "PostgreSQL has max_prepared_transactions = 0. Run `ALTER SYSTEM SET \
                  max_prepared_transactions = 100`, or as many as max_connections, and restart it"
                     .into(),
             ));
         }
-        if !row.get::<_, bool>("counts_scans") {
+        if !row.get::<bool>("counts_scans")? {
             return Err(Trouble::Unfit("PostgreSQL has track_counts = off. Turn it on".into()));
         }
         if let Some(known) = self.origin.as_ref().filter(|known| **known != origin) {
@@ -286,20 +289,20 @@ impl Address {
                  moved on purpose, use Database::moved, or --moved"
             )));
         }
-        let timeline = row.get("timeline");
-        self.timelines.check(timeline, row.get("target"))?;
+        let timeline = row.get("timeline")?;
+        self.timelines.check(timeline, row.get("target")?)?;
         history::make_table(&client, self.needs_table.as_deref()).await?;
-        let file = client.query_typed_one(FILE, &[]).await?;
-        let file = File { table: file.get(0), node: file.get::<_, Option<_>>(1).unwrap_or(0) };
+        let file = Record::from(client.query_typed_one(FILE, &[]).await?);
+        let file = File { table: file.get(0)?, node: file.get::<Option<_>>(1)?.unwrap_or(0) };
         rivals::claim(&client, &self.identity, self.application.as_deref()).await?;
-        let (role, isolation) = (defaults.get("role"), defaults.get("isolation"));
-        let backend = Backend { pid: row.get("pid"), started: row.get("backend_start") };
+        let (role, isolation) = (defaults.get("role")?, defaults.get("isolation")?);
+        let backend = Backend { pid: row.get("pid")?, started: row.get("backend_start")? };
         let latest_server = self.latest_server.clone();
         let tenure = {
             let mut latest = lock(&latest_server);
             // A successor may have been accepted meanwhile.
-            self.timelines.check(timeline, row.get("target"))?;
-            latest.note(row.get("server"))
+            self.timelines.check(timeline, row.get("target")?)?;
+            latest.note(row.get("server")?)
         };
         let statements = Mutex::default();
         Ok(Connection {
@@ -308,7 +311,7 @@ impl Address {
             backend,
             origin,
             timeline,
-            target: row.get("target"),
+            target: row.get("target")?,
             file,
             file_query: format!(
                 "SELECT pg_catalog.pg_relation_filenode({}::oid)::text",
@@ -467,7 +470,7 @@ impl Connection {
             return Ok(self.role.as_deref().unwrap_or("none").to_owned());
         }
         let role = "SELECT coalesce(quote_ident(nullif(current_setting('role'), 'none')), 'none')";
-        Ok(self.query(role, &[]).await?[0].get(0))
+        self.value(role, &[]).await
     }
 
     /// Runs `last`, and prepares the transaction. Only the role that does so may finish it, so that is the login
@@ -482,7 +485,7 @@ impl Connection {
         let answer = promptly(self.raw.batch(&steps)).await?;
         self.is_role_unknown.store(false, Relaxed);
         self.check_file(
-            answer.first_row().and_then(|row| str::from_utf8(row[0]?).ok()?.parse().ok()),
+            answer.first_row().and_then(|row| str::from_utf8((*row.first()?)?).ok()?.parse().ok()),
         )
     }
 
@@ -522,13 +525,17 @@ impl Connection {
         let list =
             "SELECT pid, backend_start FROM pg_stat_activity WHERE backend_start IS NOT NULL";
         let rows = promptly(async { Ok(self.client.query_typed(list, &[]).await?) }).await?;
-        Ok(rows.iter().map(|row| Backend { pid: row.get(0), started: row.get(1) }).collect())
+        Record::all(rows)
+            .iter()
+            .map(|row| Ok(Backend { pid: row.get(0)?, started: row.get(1)? }))
+            .collect()
     }
 
     /// The pids of those that are in a transaction. One leaves this list before any of its locks is void.
     pub async fn working_pids(&self) -> Result<Vec<i32>, Trouble> {
         let list = "SELECT pid FROM pg_locks WHERE virtualxid = virtualtransaction";
-        Ok(self.query(list, &[]).await?.iter().map(|row| row.get(0)).collect())
+        let pids: Vec<Option<i32>> = column(&self.query(list, &[]).await?)?;
+        Ok(pids.into_iter().flatten().collect())
     }
 
     pub fn forget_statement(&self, text: &str) {
@@ -541,17 +548,34 @@ impl Connection {
         self.raw.forget_statements();
     }
 
-    pub async fn query(&self, text: &str, parameters: Parameters<'_>) -> Result<Vec<Row>, Trouble> {
-        Ok(self.client.query(&self.statement(text).await?, parameters).await?)
+    pub async fn query(
+        &self,
+        text: &str,
+        parameters: Parameters<'_>,
+    ) -> Result<Vec<Record>, Trouble> {
+        Ok(Record::all(self.client.query(&self.statement(text).await?, parameters).await?))
+    }
+
+    /// The first value of a query that always has a row.
+    pub async fn value<T: FromSqlOwned>(
+        &self,
+        text: &str,
+        parameters: Parameters<'_>,
+    ) -> Result<T, Trouble> {
+        first(&self.query(text, parameters).await?)?.get(0)
     }
 
     /// Runs statements that take no parameters, for as long as they take, and gives their rows as text.
     pub async fn texts(&self, text: &str) -> Result<Vec<Vec<String>>, Trouble> {
         let rows = self.client.simple_query(text).await?.into_iter().filter_map(|message| {
             let SimpleQueryMessage::Row(row) = message else { return None };
-            Some((0..row.len()).map(|it| row.get(it).unwrap_or_default().to_owned()).collect())
+            Some(
+                (0..row.len())
+                    .map(|it| Ok(row.try_get(it)?.unwrap_or_default().to_owned()))
+                    .collect(),
+            )
         });
-        Ok(rows.collect())
+        rows.collect()
     }
 
     /// Runs statements that take no parameters and are not worth keeping.

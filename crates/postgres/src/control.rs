@@ -3,9 +3,10 @@
 
 use std::sync::Arc;
 
-use tokio_postgres::Row;
-
-use crate::connection::{Address, Backend, Connection, Parameters, Trouble, promptly};
+use crate::{
+    connection::{Address, Backend, Connection, Parameters, Trouble, promptly},
+    record::Record,
+};
 
 pub struct Control {
     address: Address,
@@ -17,7 +18,11 @@ impl Control {
         Self { address, connection: None.into() }
     }
 
-    pub async fn query(&self, text: &str, parameters: Parameters<'_>) -> Result<Vec<Row>, Trouble> {
+    pub async fn query(
+        &self,
+        text: &str,
+        parameters: Parameters<'_>,
+    ) -> Result<Vec<Record>, Trouble> {
         let connection = self.connection().await?;
         let rows = promptly(connection.query(text, parameters)).await;
         if let Err(Trouble::Away(_)) = rows {

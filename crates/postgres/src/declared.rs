@@ -13,28 +13,35 @@ use crate::{connection::Trouble, values::literal};
 /// It leaves a default of the database or the role as it is.
 const INTRODUCE: &str = "SELECT set_config(name, NULL, false) FROM unnest($1) AS name WHERE current_setting(name, true) IS NULL";
 
-/// In lower case.
 #[derive(Clone, Debug, Default)]
-pub struct Declared(Arc<BTreeSet<String>>);
+pub struct Declared {
+    /// In lower case.
+    names: Arc<BTreeSet<String>>,
+    /// The operator has said that even code which the proxy cannot read uses no others.
+    pub is_complete: bool,
+}
 
 impl Declared {
     pub fn add(&mut self, name: &str) {
-        Arc::make_mut(&mut self.0).insert(name.to_ascii_lowercase());
+        Arc::make_mut(&mut self.names).insert(name.to_ascii_lowercase());
     }
 
     /// As an expression of SQL.
     pub fn as_array(&self) -> String {
-        format!("ARRAY[{}]::text[]", Vec::from_iter(self.0.iter().map(|it| literal(it))).join(", "))
+        format!(
+            "ARRAY[{}]::text[]",
+            Vec::from_iter(self.names.iter().map(|it| literal(it))).join(", ")
+        )
     }
 
     /// PostgreSQL itself judges a name without a dot.
     pub fn allows(&self, name: &str) -> bool {
-        !name.contains('.') || self.0.contains(name)
+        !name.contains('.') || self.names.contains(name)
     }
 
     /// For a new session.
     pub async fn introduce(&self, client: &Client) -> Result<(), Trouble> {
-        client.query_typed(INTRODUCE, &[(&Vec::from_iter(&*self.0), Type::TEXT_ARRAY)]).await?;
+        client.query_typed(INTRODUCE, &[(&Vec::from_iter(&*self.names), Type::TEXT_ARRAY)]).await?;
         Ok(())
     }
 }
@@ -52,6 +59,15 @@ pub fn is_valid(name: &str) -> bool {
 /// The names that parsed code gives to `current_setting`, whose numbers are 2077 and 3294. Nothing for one that it
 /// computes. To have PostgreSQL print the code would lock tables.
 pub fn read_by_tree(tree: &str) -> impl Iterator<Item = Option<String>> {
+    [":funcid 2077 ", ":funcid 3294 "].into_iter().flat_map(|it| first_arguments(tree, it))
+}
+
+/// The same for `set_config`.
+pub fn made_by_tree(tree: &str) -> impl Iterator<Item = Option<String>> {
+    first_arguments(tree, ":funcid 2078 ")
+}
+
+fn first_arguments(tree: &str, function: &str) -> impl Iterator<Item = Option<String>> {
     let name = |call: &str| {
         let first = call.split_once(":args (")?.1.strip_prefix("{CONST ")?.split_once('}')?.0;
         let numbers = first.split_once('[')?.1.split_whitespace();
@@ -59,5 +75,5 @@ pub fn read_by_tree(tree: &str) -> impl Iterator<Item = Option<String>> {
         let bytes = numbers.filter_map(|it| it.parse::<i16>().ok()).map(|it| it as u8).skip(4);
         Some(String::from_utf8_lossy(&Vec::from_iter(bytes)).to_ascii_lowercase())
     };
-    [":funcid 2077 ", ":funcid 3294 "].into_iter().flat_map(|it| tree.split(it).skip(1)).map(name)
+    tree.split(function).skip(1).map(name)
 }

@@ -1,10 +1,13 @@
 //! What a transaction has left in PostgreSQL to commit, if it has run code that the adapter cannot see into.
 
 use amalgam::Reason;
+use amalgam_sql::dynamic_pattern;
 
 use crate::{
     connection::{Connection, Trouble},
     reach::Reach,
+    record::first,
+    relation::label,
     restores::Ids,
 };
 
@@ -26,9 +29,9 @@ const EFFECTS: &str = "
         WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock'
           AND relation >= 16384 AND relkind IN ('r', 'f', 'S')) AS held ON true";
 /// Whether a function, view or rule that it may have used can notify: by that word, or by SQL that is made as it goes,
-/// which `$1` says of its own statements. Parsed code has numbers for `pg_notify` and the functions that run a query.
+/// which `$1` says of its own statements. `$2` finds that in stored code, and parsed code calls `pg_notify` 3036.
 /// A reader of a foreign table cannot be prepared, so for that only the word counts.
-const MAY_HAVE_NOTIFIED: &str = r"
+const MAY_HAVE_NOTIFIED: &str = "
     WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
     SELECT FROM (
         SELECT 'execute' WHERE $1 UNION ALL SELECT concat(prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
@@ -36,7 +39,7 @@ const MAY_HAVE_NOTIFIED: &str = r"
         UNION ALL SELECT ev_action::text FROM pg_rewrite
         WHERE oid >= 16384 AND ev_class IN (SELECT relation FROM held)) AS code (text)
     WHERE text ~* 'notify|:funcid 3036 '
-       OR text ~* '\mexecute\M|query_to_xml|ts_stat|ts_rewrite|\mu&|:funcid (2924|2930|3685|3689|3690) '
+       OR text ~* $2
           AND NOT EXISTS (SELECT FROM held JOIN pg_foreign_table ON ftrelid = relation)
     LIMIT 1";
 /// With any other lock on the table of commits, a prepared transaction could stop all votes, and the next start.
@@ -63,19 +66,21 @@ impl Effects {
     pub async fn read(connection: &Connection) -> Result<Self, Trouble> {
         let rows = connection.query(EFFECTS, &[]).await?;
         connection.check_server()?;
+        let row = first(&rows)?;
         let mut effects = Self {
-            has_id: rows[0].get("has_id"),
-            can_defer: rows[0].get("can_defer"),
-            may_change_catalog: rows[0].get("may_change_catalog"),
+            has_id: row.get("has_id")?,
+            can_defer: row.get("can_defer")?,
+            may_change_catalog: row.get("may_change_catalog")?,
             ..Self::default()
         };
         for row in &rows {
-            let Some(id) = row.get::<_, Option<u32>>("oid") else { continue };
-            let [name, kind, mode] = ["name", "relkind", "mode"].map(|it| row.get::<_, &str>(it));
+            let Some(id) = row.get::<Option<u32>>("oid")? else { continue };
+            let (name, kind, mode): (_, &str, &str) =
+                (label(row.get("name")?), row.get("relkind")?, row.get("mode")?);
             let veto = |why| Err(Trouble::Refused(Reason::Vetoed, why));
             if kind == "f" && !matches!(mode, "AccessShareLock" | "RowShareLock") {
                 return veto("it wrote to a foreign table, which cannot be prepared".into());
-            } else if row.get("writes_unlogged") {
+            } else if row.get("writes_unlogged")? {
                 return veto(format!(
                     "it wrote to {name}, which is unlogged, so a crash would undo that. Make it logged"
                 ));
@@ -86,10 +91,10 @@ impl Effects {
                     ));
                 }
             } else if kind == "r" {
-                effects.used.insert(name.to_owned(), id);
+                effects.used.insert(name.clone(), id);
                 if matches!(mode, "RowExclusiveLock" | "AccessExclusiveLock") {
-                    effects.written.insert(name.to_owned(), id);
-                    effects.rows.add(row.get("root"), None);
+                    effects.written.insert(name.clone(), id);
+                    effects.rows.add(row.get("root")?, None);
                 }
             }
             effects.has_used_sequence |= (kind, mode) == ("S", "RowExclusiveLock");
@@ -102,7 +107,7 @@ pub async fn may_have_notified(
     connection: &Connection,
     may_hide_sql: bool,
 ) -> Result<bool, Trouble> {
-    Ok(!connection.query(MAY_HAVE_NOTIFIED, &[&may_hide_sql]).await?.is_empty())
+    Ok(!connection.query(MAY_HAVE_NOTIFIED, &[&may_hide_sql, &dynamic_pattern()]).await?.is_empty())
 }
 
 /// Whether a transaction that has an id may owe it to more than row locks. A write keeps a lock on its table, unless

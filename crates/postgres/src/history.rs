@@ -14,10 +14,10 @@
 //! A database with no later commit may still be in use by the cluster that was backed up. So each start, and each
 //! backup's cut, leaves a *bookmark*: a row with a position that no earlier copy of the log has reached.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use amalgam::{Lsn, TxnId};
-use tokio_postgres::{Client, Row, error::SqlState};
+use tokio_postgres::{Client, error::SqlState};
 
 use crate::{
     adapter::Adapter,
@@ -26,6 +26,7 @@ use crate::{
     names::{identity_of, position_of, txn_of},
     promises::{Keeper, Promise},
     reasons::describe,
+    record::{Record, column},
     succession::{self, HEIR},
 };
 
@@ -92,14 +93,14 @@ pub enum Found {
 
 /// Makes it if it is not there, unless that is a reason for this `refusal`.
 pub async fn make_table(client: &Client, refusal: Option<&str>) -> Result<(), Trouble> {
-    match client.query_typed(OWNER, &[]).await?.first() {
-        Some(row) if row.get("is_trusted") => return Ok(()),
+    match Record::all(client.query_typed(OWNER, &[]).await?).first() {
+        Some(row) if row.get("is_trusted")? => return Ok(()),
         Some(row) => {
             return Err(Trouble::Unfit(format!(
                 "public.amalgam_commits belongs to {}, who could forge it, or give it a trigger \
                  that runs as the service. If that role is trusted, make the service's login role \
                  the owner. If not, drop the table",
-                row.get::<_, &str>("owner")
+                row.get::<&str>("owner")?
             )));
         }
         None => refusal.map_or(Ok(()), |why| Err(Trouble::Unfit(why.to_owned())))?,
@@ -137,34 +138,37 @@ impl History {
     /// It is true of the promises that were made before this was called.
     pub async fn read(adapter: &Adapter, connection: &Connection) -> Result<Self, Trouble> {
         adapter.restores.look(connection).await?;
-        let read = async |text| {
-            let rows = promptly(connection.query(text, &[])).await?.into_iter();
-            Ok::<(Vec<_>, Vec<_>), Trouble>(rows.partition(|row| adapter.names.is_ours(row.get(0))))
+        let mut history = Self {
+            prepared: HashMap::new(),
+            committed: HashMap::new(),
+            later: Default::default(),
+            floor: 0,
+            heir: None,
         };
         // In this order, so that one which commits meanwhile is not missed.
-        let (prepared, mut others_prepared) = read(PREPARED).await?;
-        let (committed, others) = read(COMMITTED).await?;
-        let later = |rows: &[Row]| {
-            let gids = rows.iter().map(|row| row.get::<_, &str>(0));
-            gids.filter(|gid| adapter.names.has_our_identity(gid)).map(str::to_owned).collect()
-        };
-        // A stranger can prepare under any name.
-        others_prepared.retain(|row| row.get(2));
-        let later = [later(&others), later(&others_prepared)];
-        let mut others = others.iter().map(|row| row.get::<_, &str>(0));
-        let prepared = prepared
-            .iter()
-            .map(|row| (row.get(0), Entry { role: row.get(1), is_in_reach: row.get(2) }));
-        Ok(Self {
-            prepared: prepared.collect(),
-            floor: committed.iter().map(|row| row.get::<_, i64>(1) as Lsn).max().unwrap_or(0),
-            committed: committed
-                .iter()
-                .map(|row| (row.get(0), row.get::<_, i64>(1) as Lsn))
-                .collect(),
-            later,
-            heir: others.find_map(|gid| gid.strip_prefix(HEIR)).map(str::to_owned),
-        })
+        for row in promptly(connection.query(PREPARED, &[])).await? {
+            let (gid, is_in_reach): (String, bool) = (row.get(0)?, row.get(2)?);
+            if adapter.names.is_ours(&gid) {
+                history.prepared.insert(gid, Entry { role: row.get(1)?, is_in_reach });
+            } else if is_in_reach && adapter.names.has_our_identity(&gid) {
+                // A stranger can prepare under any name.
+                history.later[1].push(gid);
+            }
+        }
+        for row in promptly(connection.query(COMMITTED, &[])).await? {
+            let gid: String = row.get(0)?;
+            if adapter.names.is_ours(&gid) {
+                let floor = row.get::<i64>(1)? as Lsn;
+                history.floor = history.floor.max(floor);
+                history.committed.insert(gid, floor);
+                continue;
+            }
+            history.heir = history.heir.or(gid.strip_prefix(HEIR).map(str::to_owned));
+            if adapter.names.has_our_identity(&gid) {
+                history.later[0].push(gid);
+            }
+        }
+        Ok(history)
     }
 
     pub fn has_rows(&self) -> bool {
@@ -239,14 +243,22 @@ impl History {
             .filter(|(gid, it)| it.is_committed() && self.find(gid, it) == Found::Prepared);
         let forgotten =
             unfinished.filter_map(|(gid, _)| position_of(gid)).fold(self.floor, Lsn::max);
-        let rows = self.committed.iter().filter(move |&(gid, &floor)| {
+        let rows = self.committed_beside(voted).filter(move |&(gid, &floor)| {
             let is_signature = txn_of(gid).is_some_and(|txn| txn.term == 0);
             position_of(gid).unwrap_or(floor) >= forgotten
                 && !is_signature
                 && (!has_voted || adapter.names.is_inherited(gid))
-                && voted.iter().all(|(known, _)| known != gid)
         });
         rows.map(|(gid, _)| gid)
+    }
+
+    /// One transaction in doubt keeps all later commits in both lists, so this must not compare each with each.
+    fn committed_beside(
+        &self,
+        voted: &[(String, Promise)],
+    ) -> impl Iterator<Item = (&String, &Lsn)> {
+        let known = HashSet::<&String>::from_iter(voted.iter().map(|it| &it.0));
+        self.committed.iter().filter(move |it| !known.contains(it.0))
     }
 
     /// Deletes the rows of the commits that have been forgotten, and the signatures that a later commit stands for.
@@ -294,7 +306,7 @@ pub async fn check_bookmark(
     end: Lsn,
 ) -> Result<(), Trouble> {
     let rows = promptly(connection.query(COMMITTED, &[])).await?;
-    let mut gids = rows.iter().map(|row| row.get::<_, &str>(0));
+    let mut gids = column::<&str>(&rows)?.into_iter();
     let later = gids.find(|gid| identity_of(gid) == identity && position_of(gid) >= Some(end));
     later.map_or(Ok(()), |gid| Err(ahead(gid)))
 }
@@ -353,4 +365,21 @@ pub async fn write_off(adapter: &Adapter, named: TxnId) -> Result<(), Trouble> {
         history.unlogged(adapter, &voted).for_each(|gid| adapter.promises.note_commit(gid));
     }
     Ok(())
+}
+
+/// To compare each commit with each would take 10^11 steps, and so outlast the limit for any test.
+#[test]
+fn a_long_history_is_compared_with_the_log_in_one_pass() {
+    let record = amalgam::LogRecord { data: "committed 1 gid row".into(), ..Default::default() };
+    let (_, promise) = Promise::read(&record, &[]).unwrap();
+    let gids = || (0..500_000).map(|it| format!("amalgam:{it:040}"));
+    let history = History {
+        prepared: HashMap::new(),
+        committed: gids().map(|gid| (gid, 0)).collect(),
+        later: Default::default(),
+        floor: 0,
+        heir: None,
+    };
+    let voted = Vec::from_iter(gids().skip(1).map(|gid| (gid, promise.clone())));
+    assert!(history.committed_beside(&voted).map(|it| it.0.clone()).eq(gids().take(1)));
 }

@@ -27,9 +27,11 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// Each look at a database that was refused takes a new connection.
 const UNFIT_PAUSE: Duration = Duration::from_millis(250);
 
-/// What `ALTER ROLE` and `ALTER DATABASE` have set for the service's sessions.
+/// What `ALTER ROLE` and `ALTER DATABASE` have set for the service's sessions, and whether any sequence is unlogged.
+/// A connection remembers both.
 const DEFAULTS: &str = "
-    SELECT concat(array_agg(s ORDER BY setdatabase, setrole)) FROM pg_db_role_setting s
+    SELECT concat(array_agg(s ORDER BY setdatabase, setrole), EXISTS (
+        SELECT FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence = 'u')) FROM pg_db_role_setting s
     WHERE setrole IN (0, quote_ident(session_user)::regrole)
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))";
 
@@ -150,7 +152,7 @@ async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trou
     history.tidy(adapter, connection).await?;
     adapter.accept(connection).await?;
     leave_bookmark(adapter, None).await?;
-    let defaults: String = promptly(connection.query(DEFAULTS, &[])).await?[0].get(0);
+    let defaults: String = promptly(connection.value(DEFAULTS, &[])).await?;
     let former = lock(&adapter.janitor.defaults).replace(defaults.clone());
     promises.era.fetch_add(former.is_some_and(|it| it != defaults).into(), Relaxed);
     Ok(is_done)
@@ -181,10 +183,12 @@ async fn finish(
 async fn end_strays(Adapter { names, janitor, .. }: &Adapter) -> Result<bool, Trouble> {
     let list = "SELECT application_name, pid, backend_start FROM pg_stat_activity
                 WHERE usename = session_user AND datname = current_database()";
-    let mut orphans = janitor.control.query(list, &[]).await?;
-    orphans.retain(|row| row.get::<_, Option<&str>>(0).is_some_and(|it| names.is_inherited(it)));
     let mut strays = lock(&janitor.strays).clone();
-    strays.extend(orphans.iter().map(|row| Backend { pid: row.get(1), started: row.get(2) }));
+    for row in janitor.control.query(list, &[]).await? {
+        if row.get::<Option<&str>>(0)?.is_some_and(|it| names.is_inherited(it)) {
+            strays.insert(Backend { pid: row.get(1)?, started: row.get(2)? });
+        }
+    }
     let mut had_any = false;
     for backend in strays {
         if janitor.control.terminate(backend).await? {

@@ -83,11 +83,9 @@ impl Locking<'_> {
         }
         self.adapter
             .restores
-            .check_used(self.adapter, tables.clone().map(|it| (&it.name, &it.id)))
+            .check_used(self.adapter, tables.clone().map(|it| (&it.label, &it.id)))
             .await?;
-        if tables.clone().any(|it| it.rests_on_code || it.calls_code) {
-            self.claim_functions().await?;
-        }
+        self.guard_code(query, &members).await?;
         Ok(Some(members))
     }
 
@@ -115,7 +113,7 @@ impl Locking<'_> {
             let Some((place, way)) = best else { return Ok(None) };
             let (Way::Keys(keys) | Way::Set(keys)) = &way;
             let (keys, table) = (keys.clone(), members[place].keyed.table.clone());
-            read.add(table.root_id, matches!(way, Way::Keys(_)).then(|| keys.clone()));
+            read.add(table.root.id, matches!(way, Way::Keys(_)).then(|| keys.clone()));
             if !self.lock_member(&members[place].keyed, way, arguments).await? {
                 return Ok(None);
             }
@@ -142,11 +140,15 @@ impl Locking<'_> {
                 latest.push(to.0);
             }
         }
-        let mut done = query.run_as(&statement, self.connection).await?;
+        let mut done = self.run_on_locked_rows(query, &statement).await?;
+        // It may have seen a row that a session which bypasses the adapter has just added, and may remove before the vote.
+        for member in &members {
+            self.part.rows.absences.check(self.connection, Some(&member.keyed.table)).await?;
+        }
         done.touched.read = read;
         Ok(Some(Done {
             may_have_written: false,
-            may_hide_code: false,
+            may_hide_code: join.members[0].draws_numbers(),
             may_have_deferred: false,
             ..done
         }))

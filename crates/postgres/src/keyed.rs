@@ -6,12 +6,12 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
-use amalgam::{TxnId, locks::Mode};
+use amalgam::{Caller, TxnId, locks::Mode};
 use tokio_postgres::error::SqlState;
 
 use crate::{
@@ -23,9 +23,10 @@ use crate::{
     lock,
     locking::Locking,
     lookups::Fixed,
-    part::Activity,
+    part::{Activity, Part},
     query::{Done, Prepared, Query},
     reach::Reach,
+    readers::write_by_reader,
     scans,
     shape::{OnConflict, Shape, Strength, Verb},
     values::{Arguments, Value},
@@ -42,6 +43,8 @@ pub struct Rows {
     stall: Mutex<Option<Stall>>,
     /// The writer that its running statement lets pass.
     pub is_behind: Mutex<Option<TxnId>>,
+    /// The parts that its statement will outlast, while one runs. See [`crate::suspects`].
+    pub suspects: Mutex<Option<Vec<Weak<Part>>>>,
     pub absences: Absences,
     pub reach: Mutex<Reach>,
     pub written: Mutex<Reach>,
@@ -222,12 +225,17 @@ impl<'s> Keyed<'s> {
         !self.is_released.load(Relaxed)
     }
 
-    /// The text with which it locks the rows that it finds, if it can.
-    pub fn text<'a>(&'a self, query: Query<'a>) -> &'a str {
+    /// Whether the statement itself can lock the rows that it finds. A reader's cannot, since it runs read-only.
+    fn locks_itself(&self, query: Query<'_>, call: &Caller) -> bool {
+        !self.table.is_aggregated && !query.is_by_reader(call)
+    }
+
+    /// The text with which it does so, if it can.
+    pub fn text<'a>(&'a self, query: Query<'a>, call: &Caller) -> &'a str {
         self.shape
             .sharing_text
             .as_ref()
-            .filter(|_| !self.table.is_aggregated)
+            .filter(|_| self.locks_itself(query, call))
             .map_or(query.text, String::as_str)
     }
 
@@ -269,7 +277,7 @@ impl Locking<'_> {
         keyed: &Keyed<'_>,
     ) -> Result<Option<Done>, Trouble> {
         let (Keyed { shape, table, .. }, rows) = (keyed, &self.part.rows);
-        let query = Query { text: keyed.text(query), ..query };
+        let query = Query { text: keyed.text(query, self.txn), ..query };
         let statement = self.parse(query, keyed).await?;
         let naming =
             keyed.naming(Arguments { values: query.parameters, types: Some(statement.params()) });
@@ -281,11 +289,11 @@ impl Locking<'_> {
         }
         self.adapter
             .restores
-            .check_used(self.adapter, [(&table.name, &table.id)].into_iter())
+            .check_used(self.adapter, [(&table.label, &table.id)].into_iter())
             .await?;
         let (creations, mut reach) = (naming.creations(), Reach::default());
         let named = naming.named();
-        reach.add(table.root_id, named.clone());
+        reach.add(table.root.id, named.clone());
         if let Some(keys) = named.filter(|_| mode(shape) == Mode::Shared) {
             self.let_writers_of_keys_pass(table, &keys).await?;
         }
@@ -310,7 +318,7 @@ impl Locking<'_> {
         let may_have_written = shape.verb != Verb::Select && done.count > 0;
         if may_have_written {
             self.wait(self.claimant().take(creations)).await?;
-            lock(&self.part.written).insert(table.name.clone(), table.id);
+            lock(&self.part.written).insert(table.label.clone(), table.id);
             done.touched.written = naming.reach();
         }
         match &shape.insert {
@@ -321,7 +329,7 @@ impl Locking<'_> {
         naming.narrow(&mut done.touched);
         Ok(Some(Done {
             may_have_written,
-            may_hide_code: !may_have_written && shape.draws_numbers(),
+            may_hide_code: shape.draws_numbers() || table.may_use_unlogged,
             may_have_deferred: table.can_defer,
             ..done
         }))
@@ -334,11 +342,11 @@ impl Locking<'_> {
         keys: &Keys,
     ) -> Result<(), Trouble> {
         let (rows, mut reach) = (&self.part.rows, Reach::default());
-        reach.add(table.root_id, Some(keys.clone()));
+        reach.add(table.root.id, Some(keys.clone()));
         let mut new = Vec::from_iter(keys.values.iter().filter_map(|it| keys.row(table, it)));
         new.retain(|row| !lock(&rows.held).contains_key(row));
         let may_have_them = self.part.may_have_written()
-            || table.id != table.root_id
+            || table.id != table.root.id
             || lock(&rows.reach).overlaps(&reach);
         self.let_writers_pass(&new, may_have_them).await
     }
@@ -368,7 +376,7 @@ impl Locking<'_> {
         };
         for keys in candidates.into_iter().filter(Keys::are_exact) {
             let (mut missing, mut reach) = (keys.clone(), Reach::default());
-            reach.add(keyed.table.root_id, Some(keys));
+            reach.add(keyed.table.root.id, Some(keys));
             self.lock_rows(naming, &mut missing).await?;
             if missing.values.is_empty() {
                 lock(&self.part.savepoints).note_reached(&reach);
@@ -423,19 +431,22 @@ impl Locking<'_> {
         else {
             return work.await;
         };
-        let arrive =
-            |is_new| self.adapter.watch.waits().arrive(self.txn, row.as_bytes(), mode, is_new);
         let is_new = !lock(&self.part.rows.held).contains_key(&row);
+        // Readers share a turn. But each one that waits for a writer keeps a connection, and so counts as a writer does.
+        let is_written = |it: &Arc<Part>| lock(&it.rows.held).get(&row) == Some(&Mode::Exclusive);
+        let must_wait =
+            mode == Mode::Shared && is_new && lock(&self.adapter.parts).values().any(is_written);
+        let counted = if must_wait { Mode::Exclusive } else { mode };
+        let arrive =
+            |is_new| self.adapter.watch.waits().arrive(self.txn, row.as_bytes(), counted, is_new);
         let arrival = match arrive(is_new) {
             // The whole queue waits for whoever has locked the table.
-            Err(_) if scans::is_covered(self.connection, &naming.table.name).await? => {
-                arrive(false)
-            }
+            Err(_) if scans::is_covered(self.connection, naming.table.id).await? => arrive(false),
             arrival => arrival,
         };
         let arrival = arrival.map_err(|it| Trouble::Refused(it.reason(), it.detail))?;
         let done = work.await?;
-        if has_got_it(&done) {
+        if has_got_it(&done) && !must_wait {
             arrival.granted();
         }
         Ok(done)
@@ -444,6 +455,9 @@ impl Locking<'_> {
     /// If it `is_final`, nothing but an error can make it need to be undone. Its savepoint then ends in the same
     /// round trip, which an error prevents.
     async fn send(&self, run: Run<'_>, is_final: bool) -> Result<Done, Trouble> {
+        if !run.keyed.locks_itself(run.query, self.txn) {
+            return Box::pin(self.run_on_locked_rows(run.query, run.statement)).await;
+        }
         let done = run.query.run_as(run.statement, self.connection);
         if !is_final {
             return done.await;
@@ -451,6 +465,24 @@ impl Locking<'_> {
         let (done, released) = tokio::join!(biased; done, self.command("RELEASE amalgam"));
         run.keyed.is_released.store(released.is_ok(), Relaxed);
         done.and_then(|done| released.map(|()| done))
+    }
+
+    /// Runs a query that takes no lock itself, since all the rows that it should find have been locked.
+    pub async fn run_on_locked_rows(
+        &self,
+        query: Query<'_>,
+        statement: &Prepared,
+    ) -> Result<Done, Trouble> {
+        let run = query.run_as(statement, self.connection);
+        if !query.is_by_reader(self.txn) {
+            return run.await;
+        }
+        // It may call a function that only says that it is immutable.
+        self.connection.note_code();
+        match self.read_only(run).await? {
+            Done { may_have_written: true, .. } => Err(write_by_reader()),
+            done => Ok(done),
+        }
     }
 
     /// Runs a `SELECT`, `UPDATE` or `DELETE`. One key is likely to find its row, so that is tried first.
@@ -465,7 +497,8 @@ impl Locking<'_> {
         }
         let mut has_missed = false;
         let is_stronger = keys.are_exact() && self.strength(naming) != naming.shape.strength;
-        let is_tried = keys.single().is_some() && !keyed.table.is_aggregated && !is_stronger;
+        let is_tried =
+            keys.single().is_some() && keyed.locks_itself(run.query, self.txn) && !is_stronger;
         if is_tried {
             // A miss changes nothing, so it need be undone only to make way for the table's lock.
             let is_final = keys.are_exact() && self.claimant().room() > 0;
@@ -499,7 +532,8 @@ impl Locking<'_> {
         if done.count > found as u64 && !keyed.table.is_aggregated {
             return Err(absences::conflict());
         }
-        self.keep_missing(&keyed.table, missing).await.map(|()| Some(done))
+        self.keep_missing(&keyed.table, missing).await?;
+        self.check_for_strangers(run).await.map(|()| Some(done))
     }
 
     /// The same for one that names no unique key.
@@ -512,7 +546,17 @@ impl Locking<'_> {
         if done.count > set.size() && !table.is_aggregated {
             return Err(absences::conflict());
         }
-        self.keep_set(&run.keyed.table, set).await.map(|()| Some(done))
+        self.keep_set(&run.keyed.table, set).await?;
+        self.check_for_strangers(run).await.map(|()| Some(done))
+    }
+
+    /// A session that bypasses the adapter may have added a row since the others were locked. A statement that has seen
+    /// that row without locking it must look now, since the row may be gone by the vote.
+    async fn check_for_strangers(&self, run: Run<'_>) -> Result<(), Trouble> {
+        if run.keyed.locks_itself(run.query, self.txn) {
+            return Ok(());
+        }
+        Box::pin(self.part.rows.absences.check(self.connection, Some(&run.keyed.table))).await
     }
 
     /// Claims these keys, which have found no row, and leaves those that still find none. False if they are too many.
@@ -527,7 +571,7 @@ impl Locking<'_> {
         if !missing.values.is_empty() {
             let claims = missing.absences(naming.table, self.strength(naming) != Strength::Share);
             let mut reach = Reach::default();
-            reach.add(naming.table.root_id, Some(missing.clone()));
+            reach.add(naming.table.root.id, Some(missing.clone()));
             self.claim_absences(claims, &reach).await?;
             self.lock_rows(naming, missing).await?;
         }

@@ -44,7 +44,7 @@ impl Keys {
     pub fn row(&self, table: &Table, key: &[Value]) -> Option<String> {
         let columns = Vec::from_iter(self.columns.iter().map(|&it| &table.columns[it].name));
         let values: Vec<_> = key.iter().map(spelling).collect::<Option<_>>()?;
-        Some(format!("{} {columns:?} {values:?}", table.name))
+        Some(format!("{} {columns:?} {values:?}", table.label))
     }
 
     /// A query for those of these exact keys that a row has, each followed by `more`. It finds them in one order.
@@ -128,7 +128,7 @@ impl<'a> Naming<'a> {
         };
         let mut reach = Reach::default();
         reach.add(
-            self.table.root_id,
+            self.table.root.id,
             self.named().filter(|_| !self.shape.assigned.iter().any(changes_key)),
         );
         reach
@@ -141,13 +141,13 @@ impl<'a> Naming<'a> {
     /// Leaves of its table only the rows that it names.
     pub fn narrow(self, touched: &mut Touched) {
         if let Some(keys) = self.named() {
-            touched.narrow(self.table.root_id, &keys);
+            touched.narrow(self.table.root.id, &keys);
             let changes_key = |(name, term): &(String, Term)| {
                 self.table.place_of(name).is_some_and(|it| keys.columns.contains(&it))
                     && !matches!(&term.source, Source::Excluded(it) if it == name)
             };
             if !touched.changed.is_empty() && self.shape.assigned.iter().any(changes_key) {
-                touched.rekeyed.add(self.table.root_id, None);
+                touched.rekeyed.add(self.table.root.id, None);
             }
         }
     }
@@ -192,8 +192,10 @@ impl<'a> Naming<'a> {
         let column = |name: &String| self.table.place_of(name).map(|it| &self.table.columns[it]);
         let class = |name: &String| column(name)?.class;
         let fits = |name: &String, term: &Term| {
-            column(name)
-                .is_none_or(|it| !it.is_in_key || term.equals_one_at_most(it.kind, self.arguments))
+            let is_array = matches!(choices, Choices::Array(_));
+            column(name).is_none_or(|it| {
+                !it.is_in_key || term.equals_one_at_most(it.kind, is_array, self.arguments)
+            })
         };
         match choices {
             Choices::Listed(choices) => {

@@ -9,19 +9,20 @@
 //! | `calls`, `numbers` | keep its calls from losing each other's updates, and `lastval` from misleading them |
 //! | `locking`, `unlocked` | lock what a statement reads, in one of the two ways below, or leave it unlocked |
 //! | `parsed`, `shape`, `catalog`, `stamps`, `values`, `keys` | find out which keys a statement names |
-//! | `keyed`, `claims`, `absences` | lock those keys, whether or not a row has them |
+//! | `keyed`, `claims`, `relation`, `absences` | lock those keys, whether or not a row has them |
 //! | `lookups`, `sets`, `joins`, `joined` | lock all rows that have given values in an index, also along a join |
+//! | `readers` | keeps a caller that may only read from changing anything |
 //! | `upgrades` | have a retry take a writer's lock first |
 //! | `code`, `schema` | find all the code that a statement can reach, and lock the catalog if that reads it |
 //! | `scans`, `outsiders`, `tables`, `maintenance` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `patience` | limits the waits that PostgreSQL does not see |
-//! | `connection`, `dial`, `tls`, `socket`, `raw`, `kept`, `query` | talk to PostgreSQL |
+//! | `connection`, `dial`, `tls`, `socket`, `raw`, `kept`, `query`, `record` | talk to PostgreSQL |
 //! | [`proxy`], `settings`, `declared`, `savepoints`, `unjoined` | serve drivers in any language over PostgreSQL's own protocol |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `restores`, `loads`, `timelines`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
-//! | `watch`, `lookout`, `sharers`, `bypassers` | show the deadlock detector PostgreSQL's lock waits, and those for the pool |
+//! | `watch`, `lookout`, `sharers`, `suspects`, `bypassers` | show the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
 mod absences;
 mod adapter;
@@ -60,8 +61,11 @@ mod query;
 mod races;
 mod raw;
 mod reach;
+mod readers;
 mod reasons;
+mod record;
 mod recovery;
+mod relation;
 mod report;
 mod restore_points;
 mod restores;
@@ -77,6 +81,7 @@ mod socket;
 mod sql;
 mod stamps;
 mod succession;
+mod suspects;
 mod tables;
 mod timelines;
 mod tls;
@@ -135,7 +140,7 @@ impl Database {
     }
 
     /// Lets this many transactions use it at once, instead of 16. The adapter needs two more
-    /// connections for itself, and the proxy at times a third.
+    /// connections for itself, and the proxy at times another two.
     pub fn with_connections(self, connections: usize) -> Self {
         Self { connections: connections.max(1), ..self }
     }
@@ -151,6 +156,16 @@ impl Database {
         }
         self.declared.get_or_insert_default().add(name);
         Ok(self)
+    }
+
+    /// Lets clients of the [`proxy`] run dynamic SQL that it cannot read, and functions in languages such as Python. This is
+    /// your word that those use no setting of your own but the declared ones.
+    ///
+    /// There is no gain to measure. It is off because PostgreSQL lists no such setting, so one that is not declared would
+    /// end with its transaction, and nobody would be told. See `journal/bugs/postgres-hidden-setting-is-not-declared.md`.
+    pub fn with_all_settings_declared(mut self) -> Self {
+        self.declared.get_or_insert_default().is_complete = true;
+        self
     }
 
     /// Accepts a database other than the one that the service last used, as after `pg_upgrade`.

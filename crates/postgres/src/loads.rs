@@ -4,10 +4,9 @@
 //! row in the table of commits, which names the transaction that wrote it, and the table. A dump's copy of such a row
 //! is written by another transaction, and does not count. `VACUUM FULL`, standbys and `pg_upgrade` keep both numbers.
 
-use tokio_postgres::Row;
-
 use crate::{
     connection::{Connection, Trouble, promptly},
+    record::column,
     succession::HEIR,
 };
 
@@ -21,7 +20,7 @@ const WORDS: &str = "SELECT gid = 'gone:loader ' || xmin AND floor = tableoid::b
 /// Fails unless the table has the word. One that `may_predate_words` gets it, if it shows no sign of a load.
 pub async fn check(connection: &Connection, may_predate_words: bool) -> Result<(), Trouble> {
     let words = promptly(connection.query(WORDS, &[])).await?;
-    if words.iter().any(|it: &Row| it.get(0)) {
+    if column(&words)?.contains(&Some(true)) {
         return Ok(());
     }
     if words.is_empty() && may_predate_words {

@@ -30,16 +30,15 @@ use crate::{
     query::{Done, Prepared, Query},
     reach::Reach,
     reasons::reason,
-    scans::{self, Scans, Sight},
-    schema::{self, CATALOG},
+    relation::{CATALOG, LARGE_OBJECTS},
+    savepoints::KEEP_CONSTRAINTS,
+    scans::{Scans, Sight},
+    schema,
     shape::{Shape, Strength, Verb},
     stamps::Known,
     tables::{Need, Tables},
     values::Arguments,
 };
-
-/// These may read a row by its address: its name, a name with escapes, and functions that run a query.
-pub const HIDERS: [&str; 5] = ["ctid", "u&\"", "query_to_xml", "ts_stat", "ts_rewrite"];
 
 const CHECK_DEFERRED: Query =
     Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[], relayed: None };
@@ -51,14 +50,14 @@ const DEFERRED: &str = "
         + pg_stat_get_xact_tuples_deleted(tgrelid)";
 /// The end of its savepoint undoes this.
 pub const READ_ONLY: &str = "SET LOCAL transaction_read_only = on";
-const OPEN: &str = "SAVEPOINT amalgam; SELECT FROM pg_cursors WHERE name <> '' LIMIT 1";
+const ANY_CURSOR: &str = "SELECT FROM pg_cursors WHERE name <> '' LIMIT 1";
 /// Whether a cursor is open, and this text or any stored code may move it. Parsed code calls `cursor_to_xml` 2925.
 const MAY_MOVE_CURSOR: &str = r"
     SELECT FROM (
         SELECT $1::text UNION ALL SELECT concat(prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384) AS code (text)
     WHERE EXISTS (SELECT FROM pg_cursors WHERE name <> '') AND text ~*
-        '\m(fetch\M(?!\s+(first|next)\s+(\S+\s+)?rows?\s+(only|with)\M)|move\M|cursor_to_xml)|:funcid 2925 '
+        $$\m(fetch\M(?!\s+(first|next)\s+(\S+\s+)?rows?\s+(only|with)\M)|move\M|cursor_to_xml)|:funcid 2925 $$
     LIMIT 1";
 
 /// Runs statements for one part.
@@ -120,9 +119,7 @@ impl Locking<'_> {
                     return self.naming_row(query, keyed, self.persist(query, Way::Scanning)).await;
                 }
             };
-            if keyed.table.rests_on_code || keyed.table.calls_code {
-                self.claim_functions().await?;
-            }
+            self.guard_code(query, std::slice::from_ref(&keyed)).await?;
             let (done, is_open) = (locking.run_keyed(query, &keyed).await, keyed.is_open());
             match done {
                 Ok(Some(done)) if is_open => {
@@ -132,7 +129,7 @@ impl Locking<'_> {
                 Ok(None) => {
                     let need =
                         if shape.strength == Strength::Share { Need::Read } else { Need::Write };
-                    let table = (keyed.table.name.clone(), need);
+                    let table = (keyed.table.root.clone(), need);
                     self.undo_and_lock(query, &[table].into()).await?;
                     return self.persist(query, Way::Scanning).await;
                 }
@@ -159,9 +156,20 @@ impl Locking<'_> {
         }
     }
 
-    /// Says what parameters and columns a statement has. Parsing locks its tables, so that is undone.
+    /// For a statement that locks only keys in these tables: keeps the code and the types that it may use as they are.
+    pub async fn guard_code(&self, query: Query<'_>, members: &[Keyed<'_>]) -> Result<(), Trouble> {
+        let calls_code = members.iter().any(|it| it.table.calls_code);
+        if calls_code || members.iter().any(|it| it.table.rests_on_code || it.shape.has_other_types)
+        {
+            self.claim_functions().await?;
+        }
+        self.vet_reader(query, calls_code).await
+    }
+
+    /// Says what parameters and columns a statement has. It runs read-only, since parsing may run a domain's check.
+    /// Parsing locks its tables, so that is undone.
     pub async fn describe_statement(&self, text: &str, types: &[u32]) -> Result<Done, Trouble> {
-        self.command("SAVEPOINT amalgam").await?;
+        self.command(&format!("SAVEPOINT amalgam; {READ_ONLY}")).await?;
         let answer = self.connection.raw.describe(text, types).await?;
         self.command("ROLLBACK TO amalgam; RELEASE amalgam").await?;
         Ok(Done { answer, ..Done::default() })
@@ -198,7 +206,7 @@ impl Locking<'_> {
             let take = known.table.can_lock.then(|| format!("LOCK {} IN {mode} MODE", shape.table));
             let mut opening: Vec<&str> = connection.owed_begin();
             opening.extend(["SAVEPOINT amalgam"].into_iter().chain(take.as_deref()));
-            let statement = Query { text: keyed.text(query), ..query }.parsed(connection);
+            let statement = Query { text: keyed.text(query, self.txn), ..query }.parsed(connection);
             let arguments = Arguments {
                 values: query.parameters,
                 types: statement.as_ref().map(Prepared::params),
@@ -256,8 +264,12 @@ impl Locking<'_> {
     /// No query of the adapter's may follow this, since that would take the transaction's snapshot too soon.
     pub async fn run_setting(&self, query: Query<'_>) -> Result<Done, Trouble> {
         self.note_unkeyed();
+        // Of all these, only `NOTIFY` and `CHECKPOINT` could do harm.
+        if !query.is_setting() {
+            self.vet_reader(query, false).await?;
+        }
         let done = match query.is_read_only_in(self.txn) && query.begins_with(&["show"]) {
-            true => self.run_read_only(query).await?,
+            true => self.read_only(query.run(self.connection)).await?,
             false => self.apart(query, query.run(self.connection)).await?,
         };
         Ok(Done { may_have_written: false, may_hide_code: false, ..done })
@@ -265,7 +277,7 @@ impl Locking<'_> {
 
     /// Nothing if no check can have been deferred. True if that may be a trigger of the user's.
     pub async fn deferred(&self) -> Result<Option<bool>, Trouble> {
-        Ok(self.connection.query(DEFERRED, &[]).await?[0].get(0))
+        self.connection.value(DEFERRED, &[]).await
     }
 
     /// Runs the deferred triggers and undoes them, to lock now what they will read at the end. A table's
@@ -320,16 +332,23 @@ impl Locking<'_> {
     async fn persist(&self, query: Query<'_>, mut way: Way) -> Result<Done, Trouble> {
         self.note_unkeyed();
         self.approach_catalog(query).await?;
-        if matches!(way, Way::Scanning) && query.mentions("constraints") {
-            // Deferred triggers may run from now on.
-            self.claim_functions().await?;
+        if matches!(way, Way::Scanning) {
+            self.vet_reader(query, true).await?;
+            if query.mentions("constraints") {
+                // Deferred triggers may run from now on.
+                self.claim_functions().await?;
+            }
         }
         let mut is_caught_up = self.adapter.promises.is_caught_up();
         let mut sight = self.sight_for(query).await?;
         loop {
             let numbers = self.numbers_for(query).await?;
             // This must be known beforehand, since a cursor that the trial closes stays closed.
-            let may_move_cursor = !self.connection.texts(OPEN).await?.is_empty()
+            let may_move_cursor = !self
+                .connection
+                .texts(&format!("SAVEPOINT amalgam; {KEEP_CONSTRAINTS}; {ANY_CURSOR}"))
+                .await?
+                .is_empty()
                 && self.may_move_cursor(query).await?;
             if may_move_cursor {
                 sight = Sight::All;
@@ -357,7 +376,7 @@ impl Locking<'_> {
                 let why = format!(
                     "it would have to run again, and may have moved a cursor, which does not go \
                      back. Lock its tables first: {:?}",
-                    unlocked.keys()
+                    Vec::from_iter(unlocked.keys().map(|it| &it.name))
                 );
                 return Err(Trouble::Refused(Reason::Vetoed, why));
             }
@@ -452,8 +471,8 @@ impl Locking<'_> {
         if query.has_write() {
             after.only_checked_by(&code).for_each(|it| touched.read.remove(it));
         }
-        for (id, table) in outsiders::tables_in_reach(self.connection, &code, query).await? {
-            if !before.covers(id) {
+        for table in outsiders::tables_in_reach(self.connection, &code, query).await? {
+            if !before.covers(table.id) {
                 unlocked.entry(table).or_insert(if may_have_written {
                     Need::Write
                 } else {
@@ -467,28 +486,28 @@ impl Locking<'_> {
         if (tells_of_catalog
             || schema::may_read(&code, query)
             || after.has_read_sequence_since(&before))
-            && !self.claimant().has_absence_in(CATALOG)
+            && !self.claimant().has_absence_in(&CATALOG)
         {
-            unlocked.insert(CATALOG.into(), Need::Read);
+            unlocked.insert(CATALOG, Need::Read);
         }
-        if code.has_immediate_functions || code.is_dynamic() {
+        if self.may_rest_on_code(&code).await? {
             self.claim_functions().await?;
             // One may have been replaced before that claim, so it runs again.
             if era != self.adapter.promises.era.load(Relaxed)
-                && !self.claimant().has_absence_in(CATALOG)
+                && !self.claimant().has_absence_in(&CATALOG)
             {
-                unlocked.insert(CATALOG.into(), Need::Read);
+                unlocked.insert(CATALOG, Need::Read);
             }
         }
         let done = done.map(|done| Done { may_have_written, touched, code: Some(code), ..done });
         if let Some(need) = after.large_objects_since(&before)
-            && !self.claimant().has_absence_in(scans::LARGE_OBJECTS)
+            && !self.claimant().has_absence_in(&LARGE_OBJECTS)
         {
-            unlocked.insert(scans::LARGE_OBJECTS.into(), need);
+            unlocked.insert(LARGE_OBJECTS, need);
         }
         if unlocked.is_empty() && done.is_ok() {
             after.note_views(&before, &mut lock(&self.part.views))?;
-            self.claim_written(after.changed_since(&before).collect()).await?;
+            self.claim_written(query, after.changed_since(&before).collect()).await?;
         }
         Ok(Some((done, unlocked)))
     }

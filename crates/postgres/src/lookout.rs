@@ -6,12 +6,13 @@
 use std::{sync::Mutex, time::Duration};
 
 use tokio::time::Instant;
-use tokio_postgres::{Row, types::Type};
+use tokio_postgres::types::Type;
 
 use crate::{
     adapter::Adapter,
     connection::{Connection, Trouble, promptly},
     lock,
+    record::Record,
 };
 
 /// After PostgreSQL has refused a connection, each of which costs it a process.
@@ -33,7 +34,7 @@ impl Lookout {
         adapter: &Adapter,
         text: &str,
         pids: &[i32],
-    ) -> Result<Vec<Row>, Trouble> {
+    ) -> Result<Vec<Record>, Trouble> {
         if lock(&self.refused).is_none_or(|it| it.elapsed() > PAUSE) {
             match adapter.control.connection().await {
                 Ok(_) => return adapter.control.query(text, &[&pids]).await,
@@ -44,7 +45,8 @@ impl Lookout {
         for part in parts {
             let ask = async |connection: &Connection, is_prepared| {
                 let pids = [(&pids as _, Type::INT4_ARRAY)];
-                let ask = async { Ok(connection.client.query_typed(text, &pids).await?) };
+                let ask =
+                    async { Ok(Record::all(connection.client.query_typed(text, &pids).await?)) };
                 promptly(between(connection, is_prepared, ask)).await
             };
             if let Some(Ok(rows)) = part.lend(ask).await {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{connection::Trouble, lock, locking::Locking, values::literal};
+use crate::{connection::Trouble, lock, locking::Locking};
 
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -15,8 +15,7 @@ const IS_UNDER_WAY: &str = "
     WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE mode = 'ShareUpdateExclusiveLock' OR NOT granted)
     SELECT FROM locks held JOIN pg_class t ON t.oid = relation
     WHERE granted AND pid <> ALL($1::int[]) AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-      AND (SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
-           WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) = $TABLE
+      AND coalesce(pg_partition_root(t.oid)::oid, t.oid) = $TABLE::oid
       AND ((SELECT usesysid FROM pg_stat_get_activity(pid)) IS NOT NULL OR EXISTS (
           SELECT FROM (VALUES ('autovacuum_freeze_max_age', age(relfrozenxid)),
                               ('autovacuum_multixact_freeze_max_age', mxid_age(relminmxid))) AS ages (name, age)
@@ -28,8 +27,8 @@ const IS_UNDER_WAY: &str = "
 
 impl Locking<'_> {
     /// Before any wait it runs `opening`, which frees the statement's own locks.
-    pub async fn wait_for_maintenance(&self, table: &str, opening: &str) -> Result<(), Trouble> {
-        let question = &IS_UNDER_WAY.replace("$TABLE", &literal(table));
+    pub async fn wait_for_maintenance(&self, table: u32, opening: &str) -> Result<(), Trouble> {
+        let question = &IS_UNDER_WAY.replace("$TABLE", &table.to_string());
         let is_under_way = async || {
             let parts = Vec::from_iter(lock(&self.adapter.parts).values().cloned());
             let pids =

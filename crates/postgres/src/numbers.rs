@@ -155,7 +155,11 @@ impl Locking<'_> {
             return Ok(Values::new());
         }
         let rows = self.connection.texts(READ).await?;
-        Ok(rows.iter().map(|row| (row[0].clone(), row[1].clone())).collect())
+        Ok(rows
+            .into_iter()
+            .filter_map(|row| <[_; 2]>::try_from(row).ok())
+            .map(Into::into)
+            .collect())
     }
 }
 

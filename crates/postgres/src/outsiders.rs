@@ -11,6 +11,7 @@ use crate::{
     code::Code,
     connection::{Connection, Trouble},
     query::Query,
+    relation::Relation,
 };
 
 /// The first setting is checked whenever a worker would start, also for an index build or a plan that was
@@ -32,24 +33,24 @@ const CULPRIT: &str = r"
     users (class, id, name, culprit) AS (
         SELECT 'pg_proc'::regclass::oid, oid, proname, proname FROM code
         WHERE probin ~ 'dblink|pg_background' OR strpos(text, 'max_parallel_workers') > 0
-          AND text ~ '\mmax_parallel_workers\M(?!=0)'
+          AND text ~ $$\mmax_parallel_workers\M(?!=0)$$
         UNION SELECT next.*, culprit FROM users, LATERAL (
             SELECT 'pg_proc'::regclass::oid, oid, proname FROM code WHERE strpos(text, lower(name)) > 0
-               AND regexp_split_to_array(' ' || text, '\W+') @> regexp_split_to_array(lower(name), '\W+')
+               AND regexp_split_to_array(' ' || text, $$\W+$$) @> regexp_split_to_array(lower(name), $$\W+$$)
             UNION ALL SELECT coalesce(v.tableoid, classid), coalesce(v.oid, objid), coalesce(v.relname, p.proname)
             FROM pg_depend LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (classid, objid)
             LEFT JOIN pg_rewrite r ON (r.tableoid, r.oid) = (classid, objid)
             LEFT JOIN pg_class v ON v.oid = ev_class
             WHERE (refclassid, refobjid, deptype) = (class, id, 'n')) AS next)
     SELECT culprit::text FROM users WHERE CASE
-        WHEN name IS NOT NULL THEN regexp_split_to_array(' ' || lower($1), '\W+') @> regexp_split_to_array(lower(name), '\W+')
+        WHEN name IS NOT NULL THEN regexp_split_to_array(' ' || lower($1), $$\W+$$) @> regexp_split_to_array(lower(name), $$\W+$$)
         WHEN class IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_type'::regclass) THEN true
         ELSE EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'a') AND (
             refclassid = 'pg_type'::regclass OR refobjid IN (
                 SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
                    AND (mode <> 'AccessShareLock' AND mode !~ '^(Row)?ShareLock' OR class = 'pg_policy'::regclass))))
         END
-    UNION ALL SELECT 'the statement' WHERE $2 AND $1 ~* '\mmax_parallel_workers\M'
+    UNION ALL SELECT 'the statement' WHERE $2 AND $1 ~* $$\mmax_parallel_workers\M$$
         OR current_setting('max_parallel_workers') <> '0' OR NOT current_setting('track_counts')::bool
     LIMIT 1";
 
@@ -65,7 +66,7 @@ pub async fn check(connection: &Connection, query: Query<'_>) -> Result<(), Trou
     let why = format!(
         "{} sets max_parallel_workers or track_counts, or opens another session, so what it reads \
          cannot be locked. Change that, or use Sql::unlocked",
-        row.get::<_, &str>(0)
+        row.get::<&str>(0)?
     );
     Err(Trouble::Refused(Reason::Vetoed, why))
 }
@@ -74,7 +75,7 @@ pub async fn check(connection: &Connection, query: Query<'_>) -> Result<(), Trou
 const ALL_TABLES: &str = r"
     SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
     WHERE ($1 OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND (
-              probin ~ 'dblink|pg_background' OR concat(prosrc, ' ', proconfig) ~* '\mmax_parallel_workers\M(?!=0)')))
+              probin ~ 'dblink|pg_background' OR concat(prosrc, ' ', proconfig) ~* $$\mmax_parallel_workers\M(?!=0)$$)))
       AND oid >= 16384 AND oid <> $2 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND NOT relispartition
       AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE')";
 
@@ -83,12 +84,12 @@ pub async fn are_possible(connection: &Connection) -> Result<bool, Trouble> {
     Ok(!connection.query(ALL_TABLES, &[&false, &0_u32]).await?.is_empty())
 }
 
-/// The tables that this code may read in another process without naming the way, each with its id.
+/// The tables that this code may read in another process without naming the way.
 pub async fn tables_in_reach(
     connection: &Connection,
     code: &Code,
     query: Query<'_>,
-) -> Result<Vec<(u32, String)>, Trouble> {
+) -> Result<Vec<Relation>, Trouble> {
     let may_start_workers = code.is_for_workers
         && (code.is_dynamic() || code.has_any(&["set_config", "pg_settings"]))
         && code
@@ -98,5 +99,5 @@ pub async fn tables_in_reach(
         return Ok(Vec::new());
     }
     let rows = connection.query(ALL_TABLES, &[&may_start_workers, &connection.file.table]).await?;
-    Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
+    Relation::all(&rows)
 }

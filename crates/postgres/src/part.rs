@@ -26,12 +26,13 @@ use crate::{
     history, janitor,
     keyed::Rows,
     lock,
-    locking::{HIDERS, Locking},
+    locking::Locking,
     numbers::Numbers,
     patience::{COURTESY, Patience},
-    pool::Loan,
+    pool::{Loan, Spare},
     query::{Action, Done, Query},
     raw::Step,
+    readers::write_by_reader,
     report::Report,
     restores::Ids,
     savepoints::Savepoints,
@@ -44,6 +45,10 @@ use crate::{
 /// Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read. Row locks need no force.
 /// A commit would run the rest of a cursor `WITH HOLD`, whose functions may write.
 const LET_GO: &str = "CLOSE ALL; SET LOCAL synchronous_commit = off; COMMIT";
+
+const IS_SERIALIZABLE_READ: &str =
+    "SELECT current_setting('transaction_isolation') = 'serializable'
+                                       AND pg_current_xact_id_if_assigned() IS NULL";
 
 /// For a cancelled statement to end, before its backend is terminated.
 const CANCEL_TIME: Duration = Duration::from_secs(1);
@@ -87,6 +92,10 @@ struct State {
     is_closed: bool,
     /// If not, it has an id only for the rows that it has locked.
     may_have_written: bool,
+    /// One of its statements was not a [reader's](crate::readers).
+    has_writer: bool,
+    /// One was `LOCK`, which may name the table of commits.
+    has_locked_tables: bool,
     /// PostgreSQL gives a transaction no id for a notification.
     may_notify: bool,
     /// One of its statements may have run SQL that it made as it went.
@@ -112,7 +121,7 @@ struct State {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Activity {
     pub has_seat: bool,
-    /// That is the pool's spare one.
+    /// That is one of the pool's spare ones.
     pub has_spare: bool,
     pub backend: Option<Backend>,
     pub statements: u64,
@@ -206,8 +215,13 @@ impl Part {
                 self.fail(Abort::new(Reason::Vetoed, "it ran SQL after its vote or its end"))
             );
         }
-        lock(&self.state).may_notify |= query.mentions("notify");
-        lock(&self.state).call = Some(call.clone());
+        {
+            let (state, is_by_reader) = (&mut *lock(&self.state), query.is_by_reader(call));
+            state.has_writer |= !is_by_reader;
+            state.may_notify |= !is_by_reader && query.mentions("notify");
+            state.has_locked_tables |= query.begins_with(&["lock"]);
+            state.call = Some(call.clone());
+        }
         self.attempt(adapter, async {
             let is_caught_up = caught_up?;
             let Loan { connection, .. } = match &mut *loan {
@@ -222,7 +236,12 @@ impl Part {
                         })
                         && adapter.texts.parse(query.text).shape.is_some();
                     let keyed = opens_as_keyed.then_some(query.text);
-                    none.insert(Box::pin(self.begin(adapter, keyed, patience)).await?)
+                    let spare = match action {
+                        _ if !self.is_unjoined.load(Relaxed) => Spare::None,
+                        Action::Run { .. } => Spare::Late,
+                        _ => Spare::AtOnce,
+                    };
+                    none.insert(Box::pin(self.begin(adapter, keyed, spare, patience)).await?)
                 }
             };
             let locking = Locking { txn: call, ..self.locking(adapter, connection) };
@@ -235,11 +254,16 @@ impl Part {
             locking.resume_numbers(number).await?;
             let older = locking.older_rows(query).await?;
             let done = match action {
-                Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await,
-                Action::Run { locks_reads: false } if !is_caught_up => {
-                    Box::pin(locking.run_beside_late_commits(query)).await
+                Action::Run { locks_reads: true } => {
+                    Box::pin(locking.outlasting_suspects(locking.run(query))).await
                 }
-                Action::Run { locks_reads: false } => Box::pin(locking.run_unlocked(query)).await,
+                Action::Run { locks_reads: false } if !is_caught_up => {
+                    Box::pin(locking.outlasting_suspects(locking.run_beside_late_commits(query)))
+                        .await
+                }
+                Action::Run { locks_reads: false } => {
+                    Box::pin(locking.outlasting_suspects(locking.run_unlocked(query))).await
+                }
                 Action::RunWithoutTables => Box::pin(locking.run_without_tables(query)).await,
                 Action::Describe => {
                     let types = query.relayed.map_or(&[][..], |it| it.types);
@@ -261,12 +285,8 @@ impl Part {
                 }
                 done => done?,
             };
-            // PostgreSQL's own check misses some writes, such as those to large objects before version 16.
             if query.is_read_only_in(call) && done.may_have_written {
-                return Err(Trouble::Sql(Report::new(
-                    "25006",
-                    "cannot write in a read-only transaction",
-                )));
+                return Err(write_by_reader());
             }
             lock(&self.calls).note((number, call), query, &done, &older)?;
             if done.may_have_written {
@@ -283,11 +303,10 @@ impl Part {
                 lock(&self.numbers).note_writer(number);
             }
             if done.may_hide_code {
-                lock(&self.applied).note_code(query);
+                lock(&self.applied).note_code(query, done.code.as_ref());
                 lock(&self.state).may_hide_write |= query.begins_with(&["do"])
                     || ["emit_message", "track_counts"].iter().any(|it| query.mentions(it));
-                lock(&self.state).may_hide_sql |=
-                    query.begins_with(&["do"]) || HIDERS.iter().any(|it| query.mentions(it));
+                lock(&self.state).may_hide_sql |= query.may_hide_read();
             }
             // The two share a round trip.
             let both = tokio::join!(
@@ -433,7 +452,7 @@ impl Part {
         // another statement in its script.
         let mut effects = self.attempt(adapter, self.effects(connection)).await?;
         self.attempt(adapter, adapter.restores.check_used(adapter, effects.used.iter())).await?;
-        if !self.has_any(&effects) && !effects.has_used_sequence {
+        if !lock(&self.state).has_writer || !self.has_any(&effects) && !effects.has_used_sequence {
             self.attempt(adapter, self.let_go(adapter, connection)).await?;
             self.ask_afterwards(adapter, connection).await?;
             lock(&self.state).activity.has_seat = false;
@@ -555,10 +574,10 @@ impl Part {
         &self,
         adapter: &Adapter,
         keyed: Option<&str>,
+        spare: Spare,
         patience: Patience,
     ) -> Result<Loan, Trouble> {
-        let seat =
-            patience.wait(adapter.pool.seat(self.txn.id(), self.is_unjoined.load(Relaxed))).await?;
+        let seat = patience.wait(adapter.pool.seat(self.txn.id(), spare)).await?;
         {
             let activity = &mut lock(&self.state).activity;
             (activity.has_seat, activity.has_spare) = (true, seat.is_spare());
@@ -601,7 +620,15 @@ impl Part {
     /// Ends a transaction that wrote nothing. If it has notified, only PREPARE can tell, by failing.
     async fn let_go(&self, adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
         self.rows.let_go();
-        let State { may_hide_code, may_hide_sql, .. } = *lock(&self.state);
+        let State { may_hide_code, may_hide_sql, has_writer, .. } = *lock(&self.state);
+        if !has_writer {
+            // Only a commit lets SERIALIZABLE go on protecting what was read. Without an id it commits no change.
+            let must_commit =
+                may_hide_code && promptly(connection.value(IS_SERIALIZABLE_READ, &[])).await?;
+            promptly(connection.checked_script(if must_commit { LET_GO } else { "ROLLBACK" }))
+                .await?;
+            return connection.check_server();
+        }
         if !may_hide_code || !effects::may_have_notified(connection, may_hide_sql).await? {
             promptly(connection.checked_script(LET_GO)).await?;
             return connection.check_server();
@@ -624,7 +651,8 @@ impl Part {
 
     async fn effects(&self, connection: &Connection) -> Result<Effects, Trouble> {
         // Keyed statements and settings do nothing that the adapter has not seen.
-        if !lock(&self.state).may_hide_code {
+        let State { may_hide_code, has_locked_tables, .. } = *lock(&self.state);
+        if !may_hide_code && !has_locked_tables {
             return Ok(Effects { has_id: true, ..Effects::default() });
         }
         Effects::read(connection).await

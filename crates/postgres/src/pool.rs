@@ -28,13 +28,23 @@ pub struct Pool {
     pub size: usize,
     address: Address,
     seats: Arc<Mutex<Seats>>,
-    /// A driver's pool may test or reset a connection before its service responds. All seats may be held by
-    /// transactions that wait for such responses, which the detector cannot see.
-    spare: Arc<Semaphore>,
+    /// For [`Spare::Late`] and for [`Spare::AtOnce`].
+    spares: [Arc<Semaphore>; 2],
     /// A backend costs as much CPU as many transactions. So one is made at a time, and the next may find one idle.
     dialing: Semaphore,
     /// Each with the time of its last answer.
     idle: Mutex<Vec<(Connection, Instant)>>,
+}
+
+/// When work may take a seat beyond the pool's size. All others may be held by transactions that wait for a response
+/// which needs this work, and the detector cannot see that.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Spare {
+    None,
+    /// It joins nothing, and may wait for locks.
+    Late,
+    /// It uses no table, as when a driver sets up or tests a connection. Each request of a transaction may need that.
+    AtOnce,
 }
 
 struct Seats {
@@ -71,21 +81,24 @@ impl Pool {
             size,
             address,
             seats,
-            spare: Arc::new(Semaphore::new(1)),
+            spares: [(); 2].map(|()| Arc::new(Semaphore::new(1))),
             dialing: Semaphore::new(1),
             idle: Mutex::default(),
         }
     }
 
-    pub async fn seat(&self, txn: TxnId, is_unjoined: bool) -> Seat {
+    pub async fn seat(&self, txn: TxnId, kind: Spare) -> Seat {
         let spare = async {
-            tokio::time::sleep(SPARE_AFTER).await;
-            Seat { seats: None, spare: self.spare.clone().acquire_owned().await.ok() }
+            if kind == Spare::Late {
+                tokio::time::sleep(SPARE_AFTER).await;
+            }
+            let spare = self.spares[usize::from(kind == Spare::AtOnce)].clone();
+            Seat { seats: None, spare: spare.acquire_owned().await.ok() }
         };
         tokio::select! {
             biased;
             seat = self.queue(txn) => seat,
-            seat = spare, if is_unjoined => seat,
+            seat = spare, if kind != Spare::None => seat,
         }
     }
 
@@ -148,7 +161,9 @@ impl Pool {
 
     /// Keeps a connection that is known to be outside any transaction.
     pub async fn give_back(&self, loan: Loan) {
-        if !loan.seat.is_spare() && loan.connection.reset().await {
+        // One is kept for a spare seat, since a new backend for each request would be a queue of its own.
+        let is_wanted = !loan.seat.is_spare() || lock(&self.idle).is_empty();
+        if is_wanted && loan.connection.reset().await {
             lock(&self.idle).push((loan.connection, Instant::now()));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc};
 
-use amalgam_sql::{Lexeme, first_word, lex, spelled_out, words};
+use amalgam_sql::{Lexeme, QUERY_RUNNERS, first_word, lex, spelled_out, words};
 use futures::TryStreamExt;
 use tokio_postgres::{Row, Statement, types::Type};
 
@@ -94,13 +94,11 @@ impl Query<'_> {
         verbs.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
     }
 
-    /// Whether it shows something that PostgreSQL lets a read-only transaction do. Before version 16 that includes
-    /// a reset of the mode itself, after which the same statement can set a sequence for good.
-    pub fn escapes_read_only(self) -> bool {
-        let may_reset = || self.begins_with(&["do"]) || self.mentions("set_config");
-        self.begins_with(&["notify"])
-            || self.mentions("pg_notify")
-            || self.mentions("transaction_read_only") && may_reset()
+    /// Whether it may read a row by its address, or run a query from a string.
+    pub fn may_hide_read(self) -> bool {
+        self.begins_with(&["do"])
+            || self.mentions("ctid")
+            || QUERY_RUNNERS.iter().any(|it| self.mentions(it.0))
     }
 
     pub fn is_about_savepoint(self) -> bool {
@@ -129,6 +127,11 @@ impl Query<'_> {
     /// Its client has said so, or the caller may only read.
     pub fn is_read_only_in(self, call: &amalgam::Caller) -> bool {
         call.is_read_only() || self.relayed.is_some_and(|it| it.is_read_only)
+    }
+
+    /// Whoever has sent it has no right to write. See [`crate::readers`].
+    pub fn is_by_reader(self, call: &amalgam::Caller) -> bool {
+        call.is_read_only() || self.relayed.is_some_and(|it| it.is_by_reader)
     }
 
     /// Whether it may have a locking clause of one of these kinds, by their first words.

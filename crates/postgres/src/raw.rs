@@ -44,6 +44,8 @@ pub struct Relayed<'a> {
     pub savepoints: &'a [u64],
     /// Its client has said so. PostgreSQL's transaction is not, since it could then lock no rows.
     pub is_read_only: bool,
+    /// Its client has no right to write.
+    pub is_by_reader: bool,
 }
 
 /// A value as such a client has encoded it.
@@ -173,7 +175,8 @@ impl Answer {
     pub fn first_column(&self) -> Vec<Option<String>> {
         let mut rest = &self.rows[..];
         let rows = std::iter::from_fn(|| values_of(rest.split_off(..whole_message(rest)?)?));
-        rows.map(|row| row[0].map(|it| String::from_utf8_lossy(it).into())).collect()
+        rows.map(|row| row.first().copied().flatten().map(|it| String::from_utf8_lossy(it).into()))
+            .collect()
     }
 
     /// How many rows the last statement returned or changed.

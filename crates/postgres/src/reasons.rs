@@ -44,7 +44,7 @@ pub fn reason(trouble: &Trouble) -> Reason {
         "40P01" | "40001" | "55P03" => Reason::Conflict,
         // A table has changed under the adapter's parsed copy of a sound statement.
         "0A000" if routine == Some("RevalidateCachedQuery") => Reason::Conflict,
-        "57014" | "25P03" => Reason::Timeout,
+        "57014" | "25P03" | "25P04" => Reason::Timeout,
         code if code.starts_with("53") => Reason::Overload,
         code if matches!(code.get(..2), Some("08" | "57" | "58")) => Reason::Failure,
         _ => Reason::Vetoed,
@@ -107,5 +107,12 @@ impl Adapter {
             cycle.push(Wait { waiter, host, server, key: line.to_owned().into() });
         }
         Abort { cycle, ..abort }
+    }
+}
+
+#[test]
+fn each_timeout_of_postgres_is_a_timeout() {
+    for code in ["57014", "25P03", "25P04"] {
+        assert_eq!(reason(&Trouble::Sql(Report::new(code, "it took too long"))), Reason::Timeout);
     }
 }

@@ -229,7 +229,7 @@ async fn introduce(
 ) -> Result<(String, String), Trouble> {
     let connection = address.connect().await?;
     let draw = "SELECT replace(gen_random_uuid()::text, '-', '')";
-    let drawn: String = connection.client.query_typed_one(draw, &[]).await?.get(0);
+    let drawn: String = connection.value(draw, &[]).await?;
     if address.identity.is_empty() {
         warrant.check(&connection, &drawn, true).await?;
     } else {

@@ -18,6 +18,8 @@ use crate::{
     adapter::Adapter,
     connection::{Connection, Trouble, promptly},
     loads, lock,
+    record::first,
+    relation::label,
 };
 
 /// Followed by the id and the file of the table of commits, and the origin of its database.
@@ -49,7 +51,7 @@ pub struct File {
     pub node: u32,
 }
 
-/// Tables by name, each with its id.
+/// Tables by [label], each with its id.
 pub type Ids = HashMap<String, u32>;
 
 pub struct Restores {
@@ -92,8 +94,8 @@ impl Known {
         }
         let txn = second.parse().ok().filter(|_| record.starts_with(TABLE))?;
         match in_doubt.contains(&txn) {
-            true => _ = self.undecided.entry(txn).or_default().insert(rest.to_owned(), id),
-            false => self.put(rest, id, txn),
+            true => _ = self.undecided.entry(txn).or_default().insert(label(rest), id),
+            false => self.put(&label(rest), id, txn),
         }
         Some(())
     }
@@ -119,12 +121,12 @@ impl Restores {
     /// Fails if the table of commits is being loaded, or has been since this connection was made.
     pub async fn look(&self, connection: &Connection) -> Result<(), Trouble> {
         let rows = promptly(connection.query(LOOK, &[])).await?;
-        connection.check_file(
-            rows.first()
-                .filter(|it| connection.file.table == it.get::<_, u32>(0))
-                .and_then(|it| it.get(1)),
-        )?;
-        if rows[0].get("lacks_key") { Err(loads::refuse(connection)) } else { Ok(()) }
+        let node = match rows.first() {
+            Some(row) if connection.file.table == row.get::<u32>(0)? => row.get(1)?,
+            _ => None,
+        };
+        connection.check_file(node)?;
+        if first(&rows)?.get("lacks_key")? { Err(loads::refuse(connection)) } else { Ok(()) }
     }
 
     /// For a database whose table of commits is in order. If that is a new one, so are all other tables.
@@ -290,12 +292,9 @@ async fn survey(
     (names, ids): (Vec<String>, Vec<u32>),
 ) -> Result<Vec<Difference>, Trouble> {
     let rows = promptly(connection.query(SURVEY, &[&names, &ids])).await?.into_iter();
-    Ok(rows
-        .map(|it| Difference {
-            name: it.get(0),
-            id: it.get(1),
-            new_name: it.get(2),
-            new_id: it.get(3),
-        })
-        .collect())
+    rows.map(|it| {
+        let new_name = it.get::<Option<&str>>(2)?.map(label);
+        Ok(Difference { name: it.get(0)?, id: it.get(1)?, new_name, new_id: it.get(3)? })
+    })
+    .collect()
 }

@@ -6,7 +6,7 @@
 
 use tokio_postgres::{Client, types::Type};
 
-use crate::connection::Trouble;
+use crate::{connection::Trouble, record::Record};
 
 const SESSIONS: &str = "SELECT application_name AS name, usesysid AS role, pid::text AS label
                         FROM pg_stat_activity WHERE datname = current_database()";
@@ -49,5 +49,5 @@ async fn find(client: &Client, among: &str, identity: &str) -> Result<Option<Str
            AND name ~ '^amalgam:[0-9a-f]{{32}}:' AND split_part(name, ':', 2) <> $1
            AND (has_table_privilege(role, commits.oid, 'INSERT') OR pg_has_role(role, relowner, 'MEMBER'))"
     );
-    Ok(client.query_typed_one(&find, &[(&identity, Type::TEXT)]).await?.get(0))
+    Record::from(client.query_typed_one(&find, &[(&identity, Type::TEXT)]).await?).get(0)
 }

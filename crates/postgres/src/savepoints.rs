@@ -20,9 +20,11 @@ use crate::{
     query::Done,
     reach::Reach,
     reasons::reason,
+    relation::UNDONE,
     restores::Ids,
     scans::{Scans, Sight},
     settings::Applied,
+    values::Value,
 };
 
 /// The tables of whose other rows a write to these tells by succeeding: by a foreign key, or by a second unique one.
@@ -33,6 +35,10 @@ const CONSTRAINING: &str = "
             SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
         UNION SELECT indrelid FROM pg_index WHERE indrelid = ANY($1) AND (indisunique OR indisexclusion)
               GROUP BY 1 HAVING count(*) > 1) AS tables (id)";
+
+/// PostgreSQL undoes `SET CONSTRAINTS` only with the very savepoint in which that ran, and not with one around it. After
+/// this, which changes nothing, a savepoint has its own copy of those modes.
+pub const KEEP_CONSTRAINTS: &str = "SET CONSTRAINTS pg_catalog.pg_class_oid_index IMMEDIATE";
 
 #[derive(Default)]
 pub struct Savepoints {
@@ -75,9 +81,9 @@ impl Savepoints {
     }
 }
 
-/// The name under which writers wait for a part.
-fn undone_by(serial: u64) -> String {
-    format!("what part {serial} read before its ROLLBACK TO")
+/// The key by which writers wait for a part.
+fn undone_by(serial: u64) -> Value {
+    Value::Exact(serial.to_string())
 }
 
 impl Locking<'_> {
@@ -100,7 +106,7 @@ impl Locking<'_> {
     pub async fn make_savepoints(&self, ids: &[u64]) -> Result<(), Trouble> {
         let (part, made) = (self.part, lock(&self.part.savepoints).open.len());
         for &id in &ids[made..] {
-            self.command(&format!("SAVEPOINT client_{id}")).await?;
+            self.command(&format!("SAVEPOINT client_{id}; {KEEP_CONSTRAINTS}")).await?;
             lock(&part.savepoints).open.push(Open {
                 id,
                 reached: Reach::default(),
@@ -120,9 +126,17 @@ impl Locking<'_> {
             (self.part, Scans::look_at(Sight::Locked, self.connection).await?.covered());
         let written = lock(&part.savepoints).open.last().map_or(Vec::new(), |it| it.changed.ids());
         for row in self.connection.query(CONSTRAINING, &[&written]).await? {
-            covered.add(row.get(0), None);
+            covered.add(row.get(0)?, None);
         }
-        let hold = Claim::absence(&undone_by(part.serial), std::iter::empty(), false);
+        // Whatever it has seen is still locked, so a row that another session has added to its sets is still there.
+        part.rows.absences.check(self.connection, None).await?;
+        if !covered.is_empty()
+            || lock(&part.savepoints).open.last().is_some_and(|it| !it.reached.is_empty())
+        {
+            // A change to a view, a policy or a partition names no rows.
+            self.claim_whole_catalog().await?;
+        }
+        let hold = Claim::absence(&UNDONE, [("part", &undone_by(part.serial))].into_iter(), false);
         self.claimant().take(vec![hold]).await;
         let id = {
             let Savepoints { open, lost, undone, .. } = &mut *lock(&part.savepoints);
@@ -139,7 +153,9 @@ impl Locking<'_> {
             open.id
         };
         part.rows.next_epoch();
-        self.command(&format!("ROLLBACK TO client_{id}")).await.map(|()| Done::default())
+        self.command(&format!("ROLLBACK TO client_{id}; {KEEP_CONSTRAINTS}"))
+            .await
+            .map(|()| Done::default())
     }
 
     /// Undoes a statement that has failed within a client's savepoint, if the transaction can go on without it.
@@ -168,7 +184,10 @@ impl Locking<'_> {
         others.retain(|it| {
             it.serial != self.part.serial && lock(&it.savepoints).undone.overlaps(written)
         });
-        let claims = others.iter().map(|it| Claim::any(&undone_by(it.serial))).collect();
+        let claims = others
+            .iter()
+            .map(|it| Claim::insert(&UNDONE, [("part", &undone_by(it.serial))].into_iter()))
+            .collect();
         Box::pin(self.wait(self.claimant().wait_for(claims))).await
     }
 }

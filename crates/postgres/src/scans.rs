@@ -7,23 +7,19 @@
 use std::collections::{HashMap, HashSet};
 
 use amalgam::Reason;
+use amalgam_sql::dynamic_pattern;
 
 use crate::{
     calls::Touched,
     code::Code,
     connection::{Connection, Trouble},
     control::Control,
-    locking::HIDERS,
     query::Query,
     reach::Reach,
-    schema::{CATALOG, FUNCTIONS},
+    record::first,
+    relation::{CATALOG, FUNCTIONS, LARGE_OBJECTS, Relation},
     tables::{Need, Tables},
 };
-
-pub const LARGE_OBJECTS: &str = "pg_catalog.pg_largeobject";
-/// What stands for all large objects, and for the catalog, among the ids of tables.
-const LARGE_OBJECTS_ID: u32 = 2613;
-const CATALOG_ID: u32 = 1259;
 
 /// A partition goes by the name of its whole table. Ids below 16384 are PostgreSQL's own. What the
 /// transaction has dropped shows only by its lock, and has no name. Large objects are in two tables, each with an index.
@@ -78,10 +74,10 @@ const LOOK: &str = "
     LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR blocks > 0 OR modes <> '{}' OR kind = 'm'";
 /// Whether an insert may hide a read. A function may catch the error of a broken constraint, which languages
 /// 12 to 14 cannot. Or a function, view, rule, default, check or policy may read by address, or run SQL that is made
-/// as it goes. Parsed code calls an address column -1, and has numbers for PostgreSQL's own functions.
+/// as it goes, which `$1` finds. Parsed code calls an address column -1.
 const HIDES_READS: &str = r"
     SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prolang > 14
-       AND (lanname <> 'plpgsql' OR prosrc ~* '\mexception\M.*(\mothers|\msqlstate|_violation)\M')
+       AND (lanname <> 'plpgsql' OR prosrc ~* $$\mexception\M.*(\mothers|\msqlstate|_violation)\M$$)
     UNION ALL SELECT FROM (
         SELECT concat(prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT ev_action::text FROM pg_rewrite
@@ -90,22 +86,22 @@ const HIDES_READS: &str = r"
         UNION ALL SELECT conbin::text FROM pg_constraint WHERE oid >= 16384
         UNION ALL SELECT typdefaultbin::text FROM pg_type WHERE oid >= 16384
         UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy) AS code (text)
-    WHERE text ~* '\m(ctid|execute)\M|query_to_xml|ts_stat|ts_rewrite|\mu&|:varattno -1 |:funcid (2924|2930|3685|3689|3690) '
+    WHERE text ~* $$\mctid\M|:varattno -1 $$ OR text ~* $1
     LIMIT 1";
 const COVERS: &str = "SELECT FROM pg_locks
-                      WHERE pid = pg_backend_pid() AND relation = to_regclass($1) AND mode = ANY($2)";
-const NAME: &str = "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
+                      WHERE pid = pg_backend_pid() AND relation = $1 AND mode = ANY($2)";
+const NAME: &str = "SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                     WHERE oid = coalesce(pg_partition_root($1::oid), $1::oid)
                       AND relkind IN ('r', 'p') AND relpersistence <> 't'";
 
 const WRITTEN: &str = "
-    SELECT DISTINCT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_locks, pg_class t
+    SELECT DISTINCT t.oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_locks, pg_class t
     WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation >= 16384
       AND t.oid = coalesce(pg_partition_root(relation), relation) AND relkind IN ('r', 'p')
-    UNION SELECT CASE WHEN oid IN (2613, 2995) THEN $1 ELSE $2 END FROM pg_class
+    UNION SELECT CASE WHEN oid IN (2613, 2995) THEN $1::oid ELSE $2 END, '' FROM pg_class
     WHERE oid < 16384 AND oid <> 1214 AND relkind = 'r' AND 0 <
         pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)
-    UNION SELECT $3 FROM unnest('{1255, 2605, 2617, 3501}'::oid[]) AS id
+    UNION SELECT $3, '' FROM unnest('{1255, 2605, 2617, 3501}'::oid[]) AS id
     WHERE 0 < pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)";
 
 /// The modes that keep all writers out.
@@ -113,18 +109,15 @@ const COVERING: [&str; 4] =
     ["ShareLock", "ShareRowExclusiveLock", "ExclusiveLock", "AccessExclusiveLock"];
 
 /// Whether the transaction keeps all other writers out of this table.
-pub async fn is_covered(connection: &Connection, table: &str) -> Result<bool, Trouble> {
+pub async fn is_covered(connection: &Connection, table: u32) -> Result<bool, Trouble> {
     Ok(!connection.query(COVERS, &[&table, &&COVERING[..]]).await?.is_empty())
 }
 
 /// The tables that the transaction may have written.
-pub async fn written_tables(connection: &Connection) -> Result<Vec<String>, Trouble> {
-    Ok(connection
-        .query(WRITTEN, &[&LARGE_OBJECTS, &CATALOG, &FUNCTIONS])
-        .await?
-        .iter()
-        .map(|row| row.get(0))
-        .collect())
+pub async fn written_tables(connection: &Connection) -> Result<Vec<Relation>, Trouble> {
+    Relation::all(
+        &connection.query(WRITTEN, &[&LARGE_OBJECTS.id, &CATALOG.id, &FUNCTIONS.id]).await?,
+    )
 }
 
 /// Which tables a look covers.
@@ -163,8 +156,8 @@ pub type Views = HashMap<u32, String>;
 
 #[derive(Default)]
 struct Table {
-    /// Nothing if it has been dropped.
-    name: Option<String>,
+    /// The whole table, if this is a partition. Nothing if it has been dropped.
+    whole: Option<Relation>,
     /// Without its schema.
     short_name: String,
     /// As `pg_class` spells it.
@@ -184,6 +177,10 @@ struct Table {
 }
 
 impl Table {
+    fn name(&self) -> &str {
+        self.whole.as_ref().map_or("a table", |it| &it.name)
+    }
+
     fn has(&self, mode: &str) -> bool {
         self.modes.iter().any(|it| it == mode)
     }
@@ -220,39 +217,44 @@ impl Scans {
     async fn read(sight: Sight, connection: &Connection) -> Result<Self, Trouble> {
         let question = LOOK.replace("$ALL", if sight == Sight::All { "true" } else { "false" });
         let rows = connection.query(&question, &[]).await?;
-        let tables = rows.iter().filter_map(|row| {
-            let id = row.get::<_, Option<u32>>("oid").filter(|&it| it != connection.file.table)?;
-            let table = Table {
-                name: row.get("name"),
-                short_name: row.get("relname"),
-                kind: row.get("kind"),
-                version: row.get("version"),
-                has_children: row.get("relhassubclass"),
-                root: row.get("root"),
-                deletes: row.get("deletes"),
-                modes: row.get("modes"),
-                scans: row.get("scans"),
-                inserts: row.get("inserts"),
-                updates: row.get("updates"),
-                blocks: row.get("blocks"),
+        let mut tables = HashMap::new();
+        for row in &rows {
+            let Some(id) = row.get::<Option<u32>>("oid")?.filter(|&it| it != connection.file.table)
+            else {
+                continue;
             };
-            Some((id, table))
-        });
-        let cursors = rows.first().map_or_else(Vec::new, |row| row.get("cursors"));
-        let (object_scans, object_writes) =
-            (rows[0].get("object_scans"), rows[0].get("object_writes"));
+            let root = row.get("root")?;
+            let table = Table {
+                whole: row.get::<Option<_>>("name")?.map(|name| Relation::new(root, name)),
+                short_name: row.get("relname")?,
+                kind: row.get("kind")?,
+                version: row.get("version")?,
+                has_children: row.get("relhassubclass")?,
+                root,
+                deletes: row.get("deletes")?,
+                modes: row.get("modes")?,
+                scans: row.get("scans")?,
+                inserts: row.get("inserts")?,
+                updates: row.get("updates")?,
+                blocks: row.get("blocks")?,
+            };
+            tables.insert(id, table);
+        }
+        let row = first(&rows)?;
+        let cursors = row.get("cursors")?;
+        let (object_scans, object_writes) = (row.get("object_scans")?, row.get("object_writes")?);
         Ok(Self {
-            tables: tables.collect(),
-            ids: rows[0].get("ids"),
-            is_read_committed: rows[0].get::<_, &str>("isolation") == "read committed",
-            objects_made: rows[0].get("objects_made"),
-            catalog_writes: rows[0].get("catalog_writes"),
-            function_writes: rows[0].get("function_writes"),
-            sequences: rows[0].get("sequences"),
+            tables,
+            ids: row.get("ids")?,
+            is_read_committed: row.get::<&str>("isolation")? == "read committed",
+            objects_made: row.get("objects_made")?,
+            catalog_writes: row.get("catalog_writes")?,
+            function_writes: row.get("function_writes")?,
+            sequences: row.get("sequences")?,
             cursors,
             object_scans,
             object_writes,
-            class_updates: rows[0].get("class_updates"),
+            class_updates: row.get("class_updates")?,
         })
     }
 
@@ -317,10 +319,10 @@ impl Scans {
     }
 
     /// The tables in which a row may have got a key since `before`.
-    pub fn changed_since(&self, before: &Self) -> impl Iterator<Item = &str> {
+    pub fn changed_since(&self, before: &Self) -> impl Iterator<Item = Relation> {
         let tables = self.tables.iter().filter_map(|(id, table)| {
             let counts = before.tables.get(id).map_or((0, 0), |it| (it.inserts, it.updates));
-            table.name.as_deref().filter(|_| (table.inserts, table.updates) != counts)
+            table.whole.clone().filter(|_| (table.inserts, table.updates) != counts)
         });
         tables
             .chain((self.object_writes != before.object_writes).then_some(LARGE_OBJECTS))
@@ -365,8 +367,8 @@ impl Scans {
         let is_made = self.objects_made != before.objects_made;
         let (is_read, is_written) =
             (self.object_scans != before.object_scans, self.object_writes != before.object_writes);
-        note(LARGE_OBJECTS_ID, [is_read && !is_made, is_written && !is_made, is_made]);
-        note(CATALOG_ID, [false, false, self.catalog_writes != before.catalog_writes]);
+        note(LARGE_OBJECTS.id, [is_read && !is_made, is_written && !is_made, is_made]);
+        note(CATALOG.id, [false, false, self.catalog_writes != before.catalog_writes]);
         if self.cursors.iter().any(|it| !before.cursors.contains(it)) {
             // A new cursor will give the rows as they are now.
             touched
@@ -444,7 +446,7 @@ impl Scans {
             before.tables.get(id).is_some_and(|old| old.is_covered() && is_read(old))
                 && cursors.iter().any(lacks_it)
         })?;
-        Some(table.name.as_deref().unwrap_or("a table"))
+        Some(table.name())
     }
 
     /// The tables that this statement has read since `before`, and that others could write then. It `is_caught` if it has
@@ -456,15 +458,14 @@ impl Scans {
         connection: &Connection,
         outside: &Control,
     ) -> Result<Tables, Trouble> {
-        let may_hide_read =
-            is_caught || query.begins_with(&["do"]) || HIDERS.iter().any(|it| query.mentions(it));
+        let may_hide_read = is_caught || query.may_hide_read();
         let (mut unlocked, unused) = (Tables::new(), Table::default());
         for (id, table) in &self.tables {
             let before = before.tables.get(id).unwrap_or(&unused);
             if table.kind == "f" && !table.modes.is_empty() {
                 let why = format!(
                     "{} is a foreign table, so it can be read only by Sql::unlocked, and not written",
-                    table.name.as_deref().unwrap_or("it")
+                    table.name()
                 );
                 return Err(Trouble::Refused(Reason::Vetoed, why));
             }
@@ -472,7 +473,7 @@ impl Scans {
                 && !table.has("ExclusiveLock")
                 && !table.has("AccessExclusiveLock")
             {
-                unlocked.extend(table.name.clone().map(|it| (it, Need::Alone)));
+                unlocked.extend(table.whole.clone().map(|it| (it, Need::Alone)));
                 continue;
             }
             if before.is_covered() {
@@ -481,7 +482,7 @@ impl Scans {
             if table.kind == "m" {
                 // Its lock has gone with an error that was caught.
                 if table.modes.is_empty() && table.scans != before.scans {
-                    unlocked.extend(table.name.clone().map(|it| (it, Need::View)));
+                    unlocked.extend(table.whole.clone().map(|it| (it, Need::View)));
                 }
                 continue;
             }
@@ -497,15 +498,15 @@ impl Scans {
                 // If no partition can have its rows, it scans nothing.
                 || table.kind == "p" && !table.modes.is_empty() && !query.begins_with(&["insert"]) && query.mentions(&table.short_name.to_ascii_lowercase())
                 || has_inserted
-                    && (may_hide_read || !connection.query(HIDES_READS, &[]).await?.is_empty());
+                    && (may_hide_read || !connection.query(HIDES_READS, &[&dynamic_pattern()]).await?.is_empty());
             if !was_read {
                 continue;
             }
             // The statement has made, altered, emptied or dropped it, but perhaps only after it read.
             // Another session sees the name that it has once that is undone, and none if it is new.
             let name = match is_altered {
-                true => outside.query(NAME, &[id]).await?.first().map(|row| row.get(0)),
-                false => table.name.clone(),
+                true => Relation::all(&outside.query(NAME, &[id]).await?)?.pop(),
+                false => table.whole.clone(),
             };
             if let Some(name) = name {
                 let will_write = table.has("RowShareLock") && query.locks_for(&["update", "no"]);

@@ -7,7 +7,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use amalgam_sql::{lex, names_in};
+use amalgam_sql::{Lexeme, lex, names_in};
 
 use crate::{
     claims::Claim,
@@ -16,14 +16,39 @@ use crate::{
     locking::Locking,
     part::Part,
     query::Query,
+    relation::{CATALOG, FUNCTIONS, NAMES, Relation},
 };
 
-pub const CATALOG: &str = "the catalog";
-/// The part of it that a statement reads by running it, and that PostgreSQL does not lock: functions, operators,
-/// casts and the labels of enums. To add one changes nothing there.
-pub const FUNCTIONS: &str = "the functions";
-/// What `IF EXISTS` reads. Those who say that take turns, since most go on to change it.
-const NAMES: &str = "the names in the catalog";
+/// Whether the transaction has added something that changes what an older statement means: a cast, an operator, or a
+/// function whose name another has.
+const HAS_ADDED_MEANING: &str = "
+    SELECT EXISTS (SELECT FROM pg_cast WHERE oid >= 16384 AND age(xmin) <= 0)
+        OR EXISTS (SELECT FROM pg_operator WHERE oid >= 16384 AND age(xmin) <= 0)
+        OR EXISTS (SELECT FROM pg_proc new JOIN pg_proc old USING (proname)
+                   WHERE new.oid >= 16384 AND age(new.xmin) <= 0 AND age(old.xmin) > 0)";
+/// Whether a statement that has just run may have used a type of the user's: by a table that it has locked, or by one of the
+/// names in `$1`. Nothing shows the use of a label, an operator, a cast or a setting of text search, so any one counts.
+const MAY_USE_OWN_TYPES: &str = "
+    SELECT EXISTS (SELECT FROM pg_enum) OR EXISTS (SELECT FROM pg_operator WHERE oid >= 16384)
+        OR EXISTS (SELECT FROM pg_cast WHERE oid >= 16384) OR EXISTS (SELECT FROM pg_ts_config WHERE oid >= 16384)
+        OR EXISTS (SELECT FROM pg_collation WHERE oid >= 16384)
+        OR EXISTS (SELECT FROM pg_attribute WHERE atttypid >= 16384 AND attrelid = ANY(ARRAY(
+            SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384)))
+        OR EXISTS (SELECT FROM pg_type WHERE typname = ANY($1::text[]::name[]) AND oid >= 16384
+                   AND (typrelid = 0 OR (SELECT relkind FROM pg_class c WHERE c.oid = typrelid) = 'c'))";
+/// To `ALTER` one of these changes [`FUNCTIONS`]. The counts cannot tell that from making one, or from dropping a table.
+const ALTERED: [&str; 5] = ["collation", "domain", "schema", "text", "type"];
+/// The tables whose readers PostgreSQL would let a change pass: those that may have got an heir, and with `$1` those
+/// whose schema may have got another name. `$2` is the table of commits.
+const UNGUARDED: &str = "
+    WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
+    SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class t
+    WHERE oid >= 16384 AND oid <> $2 AND (
+        relkind = 'r' AND relhassubclass AND (oid, 'ShareUpdateExclusiveLock') IN (TABLE held)
+        OR $1 AND relkind IN ('r', 'p') AND has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE')
+           AND relnamespace IN (SELECT n.oid FROM pg_namespace n WHERE age(n.xmin) <= 0))
+      AND NOT EXISTS (SELECT FROM held WHERE relation = t.oid AND mode IN ('ExclusiveLock', 'AccessExclusiveLock'))
+    ORDER BY oid";
 
 /// The beginnings of names that may read it.
 const READERS: [&str; 6] = [
@@ -66,19 +91,55 @@ pub fn may_read(code: &Code, query: Query<'_>) -> bool {
 }
 
 impl Locking<'_> {
-    /// A statement may have made any key in these tables, among which may be the catalog.
-    pub async fn claim_written(&self, mut tables: Vec<&str>) -> Result<(), Trouble> {
-        if tables.extract_if(.., |it| *it == CATALOG).count() > 0
-            && !self.part.has_changed_catalog.swap(true, Relaxed)
-        {
-            self.wait(self.claimant().wait_for(vec![Claim::any(CATALOG)])).await?;
+    /// A statement may have made any key in these tables, among which may be the catalog. Whether or not it locks its
+    /// reads, it ends here.
+    pub async fn claim_written(
+        &self,
+        query: Query<'_>,
+        mut tables: Vec<Relation>,
+    ) -> Result<(), Trouble> {
+        let has_changed_code = tables.extract_if(.., |it| *it == FUNCTIONS).count() > 0;
+        if tables.extract_if(.., |it| *it == CATALOG).count() > 0 {
+            Box::pin(self.guard_definitions(query, has_changed_code)).await?;
         }
-        if tables.extract_if(.., |it| *it == FUNCTIONS).count() > 0
-            && !self.part.has_changed_functions.swap(true, Relaxed)
-        {
-            self.wait(self.claimant().wait_for(vec![Claim::any(FUNCTIONS)])).await?;
+        self.wait(self.claimant().take(tables.iter().map(Claim::any).collect())).await
+    }
+
+    /// For a statement that has changed the catalog. Nobody sees that yet, so no lock comes too late.
+    async fn guard_definitions(
+        &self,
+        query: Query<'_>,
+        has_changed_code: bool,
+    ) -> Result<(), Trouble> {
+        let (connection, part) = (self.connection, self.part);
+        if !part.has_changed_catalog.swap(true, Relaxed) {
+            self.wait(self.claimant().wait_for(vec![Claim::any(&CATALOG)])).await?;
         }
-        self.wait(self.claimant().take(tables.into_iter().map(Claim::any).collect())).await
+        let sources = Code::after(query, connection).await?.sources;
+        let texts = || sources.iter().map(String::as_str).chain([query.text]);
+        let alters = |kinds: &[&str]| {
+            texts().any(|text| {
+                let strings = Vec::from_iter(lex(text).filter_map(Lexeme::string));
+                strings.iter().map(String::as_str).chain([text]).any(|text| {
+                    lex(text)
+                        .zip(lex(text).skip(1))
+                        .any(|(verb, it)| verb.is("alter") && it.is_any(kinds))
+                })
+            })
+        };
+        if (has_changed_code
+            || alters(&ALTERED)
+            || connection.value(HAS_ADDED_MEANING, &[]).await?)
+            && !part.has_changed_functions.swap(true, Relaxed)
+        {
+            self.wait(self.claimant().wait_for(vec![Claim::any(&FUNCTIONS)])).await?;
+        }
+        let rows =
+            connection.query(UNGUARDED, &[&alters(&["schema"]), &connection.file.table]).await?;
+        for table in Relation::all(&rows)? {
+            self.command(&format!("LOCK {table} IN EXCLUSIVE MODE")).await?;
+        }
+        Ok(())
     }
 
     /// For a transaction that is about to commit.
@@ -86,13 +147,29 @@ impl Locking<'_> {
         let Part { has_changed_catalog: catalog, has_changed_functions: functions, .. } = self.part;
         let all = [(CATALOG, catalog), (NAMES, catalog), (FUNCTIONS, functions)];
         let claims =
-            Vec::from_iter(all.iter().filter(|it| it.1.load(Relaxed)).map(|it| Claim::any(it.0)));
+            Vec::from_iter(all.iter().filter(|it| it.1.load(Relaxed)).map(|it| Claim::any(&it.0)));
         self.wait(self.claimant().take(claims)).await
     }
 
-    /// Keeps the user's functions as they are now.
+    /// Whether a statement that has just run this code must keep [`FUNCTIONS`] as they are.
+    pub async fn may_rest_on_code(&self, code: &Code) -> Result<bool, Trouble> {
+        if code.has_immediate_functions || code.is_dynamic() || code.has_own_types {
+            return Ok(true);
+        }
+        // Two mere definitions that kept them, and then changed one, would deadlock.
+        let names = Vec::from_iter(&code.names);
+        Ok(!names.is_empty() && self.connection.value(MAY_USE_OWN_TYPES, &[&names]).await?)
+    }
+
+    /// Keeps the user's functions and types as they are now.
     pub async fn claim_functions(&self) -> Result<(), Trouble> {
-        let claim = Claim::absence(FUNCTIONS, std::iter::empty(), false);
+        let claim = Claim::absence(&FUNCTIONS, std::iter::empty(), false);
+        Box::pin(self.claim_absences(vec![claim], &Default::default())).await
+    }
+
+    /// Keeps all of the catalog as it is now.
+    pub async fn claim_whole_catalog(&self) -> Result<(), Trouble> {
+        let claim = Claim::absence(&CATALOG, std::iter::empty(), false);
         Box::pin(self.claim_absences(vec![claim], &Default::default())).await
     }
 
@@ -101,19 +178,15 @@ impl Locking<'_> {
     pub async fn approach_catalog(&self, query: Query<'_>) -> Result<(), Trouble> {
         if query.begins_with(&DEFINITIONS) && lex(query.text).any(|it| it.is("if")) {
             self.claim_absences(
-                vec![Claim::absence(NAMES, std::iter::empty(), true)],
+                vec![Claim::absence(&NAMES, std::iter::empty(), true)],
                 &Default::default(),
             )
             .await?;
         }
         if query.begins_with(&DEFINITIONS) && !self.part.has_changed_catalog.load(Relaxed) {
-            self.wait(self.claimant().wait_for(vec![Claim::any(CATALOG)])).await
+            self.wait(self.claimant().wait_for(vec![Claim::any(&CATALOG)])).await
         } else if may_read(&Code::shown_by(query), query) {
-            self.claim_absences(
-                vec![Claim::absence(CATALOG, std::iter::empty(), false)],
-                &Default::default(),
-            )
-            .await
+            self.claim_whole_catalog().await
         } else {
             Ok(())
         }

@@ -39,7 +39,7 @@ impl Locking<'_> {
             return Ok(None);
         }
         let mut whole = Reach::default();
-        whole.add(table.root_id, None);
+        whole.add(table.root.id, None);
         if strength == Strength::Share && self.has_stalled_writers() {
             let mut names = self.find_members(table, &keys, "").await?.names;
             names.retain(|it| !lock(&rows.held).contains_key(it));

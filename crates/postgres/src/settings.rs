@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use amalgam::Reason;
 
 use crate::{
-    connection::Trouble, lock, locking::Locking, query::Query, raw::Relayed, values::literal,
+    code::Code, connection::Trouble, lock, locking::Locking, query::Query, raw::Relayed,
+    values::literal,
 };
 
 /// The settings that decide what stored code does. They are three of PostgreSQL's, and those that any code names. Parsed
@@ -22,7 +23,7 @@ const NAMED: &str = r"
                   SELECT polqual, polrelid FROM pg_policy UNION ALL SELECT polwithcheck, polrelid FROM pg_policy
                   UNION ALL SELECT adbin, adrelid FROM pg_attrdef) AS parsed (tree, id)
               WHERE tree::text ~ ':funcid (2077|3294) ') AS code (text),
-          regexp_matches(text, '(?:(?:current_setting|set_config)\s*\(\s*''+|\mset\s+local\s+)([\w.]+)', 'gi') AS found
+          regexp_matches(text, $$(?:(?:current_setting|set_config)\W?\s*\(\s*'+|\mset\s+local\s+)([\w.]+)$$, 'gi') AS found
     ) AS named (name)
     WHERE name LIKE '%.%' OR name IN ('role', 'search_path', 'timezone')";
 /// A setting's value, and what that comes to.
@@ -125,9 +126,10 @@ impl Applied {
         }
     }
 
-    pub fn note_code(&mut self, query: Query<'_>) {
+    pub fn note_code(&mut self, query: Query<'_>, code: Option<&Code>) {
         self.has_run_code = true;
-        self.has_set_constraints |= query.mentions("constraints");
+        self.has_set_constraints |=
+            query.mentions("constraints") || code.is_some_and(|it| it.has_any(&["constraints"]));
     }
 }
 
@@ -195,7 +197,7 @@ impl Locking<'_> {
         if !self.part.has_deferred_trigger() {
             return Ok(());
         }
-        let queued = self.connection.query(QUEUED, &[]).await?[0].get(0);
+        let queued = self.connection.value(QUEUED, &[]).await?;
         if applied.for_triggers.as_ref().is_some_and(|it| it.1 == queued) {
             return Ok(());
         }

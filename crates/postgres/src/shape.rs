@@ -199,13 +199,15 @@ impl Shape {
         self.calls.iter().any(|it| it == "nextval")
     }
 
-    /// The condition, in SQL, under which PostgreSQL reads its strings as the parser has.
-    pub fn strings_are_read_alike(&self) -> &'static str {
-        if self.has_backslash {
-            "current_setting('standard_conforming_strings') = 'on'"
-        } else {
-            "true"
-        }
+    /// The condition, in SQL, under which PostgreSQL reads its strings and arrays as the adapter does.
+    pub fn is_read_alike(&self) -> String {
+        let has_array = self.conditions.iter().any(|it| matches!(it.choices, Choices::Array(_)));
+        let needs = [
+            (true, "current_setting('client_encoding') = 'UTF8'"),
+            (self.has_backslash, "current_setting('standard_conforming_strings') = 'on'"),
+            (has_array || self.is_in_join, "current_setting('array_nulls') = 'on'"),
+        ];
+        Vec::from_iter(needs.iter().filter(|it| it.0).map(|it| it.1)).join(" AND ")
     }
 
     /// The inner statement of `UPDATE .. FROM (SELECT .. FOR UPDATE) old WHERE ..`, which is how to get a row's
@@ -328,7 +330,9 @@ impl Shape {
                     Some(last) if call.over.is_none() => self.calls.push(name(last)),
                     _ => return ControlFlow::Break(()),
                 },
-                Expr::Cast { data_type, .. } => self.has_other_types |= class(data_type).is_none(),
+                Expr::Cast { data_type, .. } => {
+                    self.has_other_types |= class(member(data_type).unwrap_or(data_type)).is_none()
+                }
                 Expr::TypedString(_) | Expr::Prefixed { .. } => self.has_other_types = true,
                 Expr::CompoundIdentifier(parts) => self.fields.extend(parts.last().map(name)),
                 Expr::CompoundFieldAccess { access_chain, .. }
@@ -381,8 +385,14 @@ impl Condition {
             Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => match &**right {
                 Expr::Array(array) => listed(left, &array.elem),
                 array => {
+                    let array = match bare(array) {
+                        Expr::Cast { expr, data_type, .. } if term(expr).cast.is_none() => {
+                            Term { cast: Some(class(member(data_type)?)?), ..term(expr) }
+                        }
+                        other => term(other),
+                    };
                     let array =
-                        Some(term(array)).filter(|it| matches!(it.source, Source::Parameter(_)))?;
+                        Some(array).filter(|it| matches!(it.source, Source::Parameter(_)))?;
                     Some(Self { columns: vec![column(left)?], choices: Choices::Array(array) })
                 }
             },
@@ -653,7 +663,14 @@ fn class(kind: &DataType) -> Option<Class> {
         }
         Text | Varchar(None) | CharacterVarying(None) => Some(Class::Text),
         Uuid => Some(Class::Uuid),
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(member, None)) => class(member),
+        _ => None,
+    }
+}
+
+/// Nothing unless it is the type of an array.
+fn member(kind: &DataType) -> Option<&DataType> {
+    match kind {
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(member, None)) => Some(member),
         _ => None,
     }
 }
@@ -691,6 +708,10 @@ mod tests {
                 "",
             ),
             ("SELECT n FROM t WHERE id = 1 IS NOT TRUE AND id = 1.5 AND id = $1::varchar(2)", ""),
+            (
+                "SELECT n FROM t WHERE a = ANY(ARRAY[$1::int[]]) AND b = ANY(ARRAY['{x}'::text[]])",
+                "",
+            ),
             ("SELECT n FROM t WHERE current_role = 'a' AND id::text = 'a'", ""),
             ("SELECT n FROM t WHERE a BETWEEN false AND id = 1", ""),
             ("SELECT n FROM t WHERE CASE WHEN a AND id = 1 AND b THEN true ELSE true END", ""),

@@ -32,11 +32,13 @@ pub struct Search {
     began: Instant,
     /// Whether each part, by its serial, had the row when it was last asked.
     answers: HashMap<u64, (Activity, bool)>,
+    /// Neither a key nor a lock of PostgreSQL's named the row when it last looked.
+    lacks_row: bool,
 }
 
 impl Default for Search {
     fn default() -> Self {
-        Self { began: Instant::now(), answers: HashMap::new() }
+        Self { began: Instant::now(), answers: HashMap::new(), lacks_row: false }
     }
 }
 
@@ -61,9 +63,12 @@ impl Search {
         }
         let rows = adapter.watch.lookout.ask(adapter, TRY, &[pid]).await.unwrap_or_default();
         // The others cannot see that address if the waiter has already updated the row.
-        let queries =
-            rows.iter().map(|it| it.get(0)).chain(waiter.rows.wanted().and_then(|it| it.sharing));
+        let queries = rows
+            .iter()
+            .filter_map(|it| it.get(0).ok())
+            .chain(waiter.rows.wanted().and_then(|it| it.sharing));
         let queries: Vec<String> = queries.collect();
+        self.lacks_row = queries.is_empty();
         let reach = lock(&waiter.rows.reach).clone();
         for part in others {
             let (activity, mut has_it) = (part.activity(), false);
@@ -78,6 +83,15 @@ impl Search {
                 break;
             }
         }
+    }
+
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// False if it will get no answer from this part.
+    pub fn can_ask(&self, part: &Part) -> bool {
+        !self.lacks_row && part.activity().busy_since.is_none_or(|it| it.elapsed() < DELAY)
     }
 
     pub fn has_found(&self, part: &Part) -> bool {

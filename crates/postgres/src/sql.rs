@@ -131,9 +131,6 @@ impl Sql {
                 self.veto("a statement may have 65,535 parameters at most. Pass arrays instead")
             );
         }
-        if self.is_read_only() && query.escapes_read_only() {
-            return Err(self.part.fail(amalgam::write_by_reader()).into());
-        }
         if self.is_late() {
             return Err(self.veto("it ran SQL while votes were collected"));
         }

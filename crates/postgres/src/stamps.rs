@@ -67,7 +67,7 @@ impl Known {
             "SELECT 'now'::timestamptz, now(), {code}, coalesce({name}::regclass = {id} AND to_regclass({name}) = {id}
                 AND current_setting('transaction_isolation') = 'read committed'
                 AND current_setting('transaction_read_only') = 'off' AND {strings}, false)",
-            strings = shape.strings_are_read_alike(),
+            strings = shape.is_read_alike(),
             id = format_args!("{}::oid", table.id)
         );
         Self { table, question: question.into(), stamp: None }

@@ -26,6 +26,7 @@ use crate::{
     connection::{Connection, Trouble, promptly},
     history::{self, History},
     names::{home_of, identity_of, place_of, tenure_of},
+    record::column,
 };
 
 /// Followed by the heir's signature. There is at most one such row.
@@ -74,7 +75,7 @@ impl Warrant<'_> {
         is_newcomer: bool,
     ) -> Result<Option<String>, Trouble> {
         let rows = promptly(connection.query(LAST, &[&identity])).await?;
-        match rows.first().map(|row| row.get::<_, &str>(0).trim_start_matches(HEIR)) {
+        match column::<&str>(&rows)?.first().map(|it| it.trim_start_matches(HEIR)) {
             Some(name) if identity_of(name) == identity => Ok(None),
             Some(name) if self.vouched == Some(&tenure_of(name)) => Ok(Some(name.to_owned())),
             Some(name) => Err(refusal(name)),
@@ -168,7 +169,7 @@ pub async fn sign(adapter: &Adapter, log: &Log, warrant: &Warrant<'_>) -> Result
     let own = names.identity();
     let mut script = format!("DELETE FROM public.amalgam_commits WHERE gid = '{GONE}{own}'; ");
     for former in promptly(connection.query(FORMERS, &[&own])).await? {
-        let (gid, floor) = (former.get(0), former.get::<_, i64>(1) as Lsn);
+        let (gid, floor) = (former.get(0)?, former.get::<i64>(1)? as Lsn);
         if predecessor.is_some() || !warrant.told.contains(&subject(gid, floor)) {
             follow(log, gid).await?;
         }

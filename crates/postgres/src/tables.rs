@@ -13,8 +13,13 @@ use std::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    claims::Claim, connection::Trouble, lock, locking::Locking, part::Part, query::Query,
-    scans::LARGE_OBJECTS, schema::CATALOG,
+    claims::Claim,
+    connection::Trouble,
+    lock,
+    locking::Locking,
+    part::Part,
+    query::Query,
+    relation::{CATALOG, LARGE_OBJECTS, Relation},
 };
 
 const METRIC: &str = "amalgam_postgres_table_locks_total";
@@ -27,8 +32,8 @@ const PAUSE: Duration = Duration::from_millis(1);
 const IS_IN_ITS_WAY: &str =
     "SELECT bool_or(pid = pg_backend_pid()) FROM unnest(pg_blocking_pids($1)) pid";
 
-/// By name.
-pub type Tables = BTreeMap<String, Need>;
+/// Every part locks them in this order.
+pub type Tables = BTreeMap<Relation, Need>;
 
 /// What a transaction does with a table.
 #[derive(Clone, Copy, PartialEq)]
@@ -63,7 +68,7 @@ impl Locking<'_> {
         for (table, &need) in tables {
             let take = match need {
                 // Only a superuser may lock these, so each goes by one key that no row has.
-                _ if [LARGE_OBJECTS, CATALOG].contains(&&**table) => {
+                _ if [LARGE_OBJECTS, CATALOG].contains(table) => {
                     self.command(opening).await?;
                     let all = Claim::absence(table, std::iter::empty(), need == Need::Write);
                     self.claim_absences(vec![all], &Default::default()).await?;
@@ -76,7 +81,7 @@ impl Locking<'_> {
                 Need::Write => format!("LOCK {table} IN SHARE ROW EXCLUSIVE MODE"),
                 Need::Alone => format!("LOCK {table} IN EXCLUSIVE MODE"),
             };
-            Box::pin(self.wait_for_maintenance(table, opening)).await?;
+            Box::pin(self.wait_for_maintenance(table.id, opening)).await?;
             self.command(&format!("{opening}; {take}")).await?;
             // Only once, since it may also be in the way by a lock that it had before.
             if self.has_passed_a_writer(table).await? {
@@ -92,11 +97,12 @@ impl Locking<'_> {
     fn report(&self, query: Query<'_>, tables: &Tables) {
         let service = &self.adapter.place.service;
         for table in tables.keys() {
-            metrics::counter!(METRIC, "service" => service.clone(), "table" => table.clone())
+            metrics::counter!(METRIC, "service" => service.clone(), "table" => table.to_string())
                 .increment(1);
         }
         if !self.adapter.texts.parse(query.text).is_reported.swap(true, Relaxed) {
-            let (tables, statement) = (tables.keys(), format!("{:.1000}", query.text));
+            let (tables, statement) =
+                (Vec::from_iter(tables.keys().map(|it| &it.name)), format!("{:.1000}", query.text));
             tracing::warn!(
                 service,
                 ?tables,
@@ -106,7 +112,7 @@ impl Locking<'_> {
         }
     }
 
-    async fn has_passed_a_writer(&self, table: &str) -> Result<bool, Trouble> {
+    async fn has_passed_a_writer(&self, table: &Relation) -> Result<bool, Trouble> {
         let (began, until) = (self.part.activity().busy_since, Instant::now() + PATIENCE);
         let is_asking = |part: &Arc<Part>| {
             lock(&part.tables_asked).get(table) == Some(&Need::Write)
@@ -119,8 +125,9 @@ impl Locking<'_> {
                 && is_asking(&writer)
                 && Instant::now() < until
             {
-                let rows = self.connection.query(IS_IN_ITS_WAY, &[&backend.pid]).await?;
-                if let Some(is_in_its_way) = rows[0].get::<_, Option<bool>>(0) {
+                if let Some::<bool>(is_in_its_way) =
+                    self.connection.value(IS_IN_ITS_WAY, &[&backend.pid]).await?
+                {
                     has_passed |= is_in_its_way;
                     break;
                 }

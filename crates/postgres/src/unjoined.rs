@@ -7,18 +7,20 @@
 use std::time::Duration;
 
 use amalgam::{Abort, Reason};
+use amalgam_sql::lex;
 use tokio::time::sleep;
 use tokio_postgres::error::SqlState;
 
 use crate::{
     Sql,
-    code::Code,
+    code::{Code, DEFINITIONS, Visibility},
     connection::Trouble,
     locking::{Locking, READ_ONLY},
     outsiders::{self, NO_WORKERS},
     query::{Action, Done, Query},
     reach::Reach,
     reasons::reason,
+    report::Report,
     scans::Scans,
 };
 
@@ -27,6 +29,12 @@ const REFUSAL: &str = "this connection has logged in with amalgam.unjoined_write
     read what the response needs before that. In SQLAlchemy, use Session(connection) within `with engine.begin() as \
     connection`, or expire_on_commit=False. For work that is no part of a request, use a second pool without that \
     option, or say SET LOCAL amalgam.unjoined_writes = allowed";
+
+/// With definitions and large objects, these are what a read-only transaction refuses.
+const WRITERS: [&str; 14] = [
+    "copy", "delete", "import", "insert", "label", "lowrite", "merge", "nextval", "reassign",
+    "refresh", "setval", "share", "truncate", "update",
+];
 
 /// Ids below 16384 are PostgreSQL's own.
 const WAITS: &str = "SELECT FROM pg_locks WHERE pid = $1 AND NOT granted AND (relation IS NULL OR relation >= 16384)";
@@ -37,6 +45,10 @@ const PAUSE_TO_DESCRIBE: Duration = Duration::from_secs(2);
 
 pub fn refusal() -> Abort {
     Abort::new(Reason::Vetoed, REFUSAL)
+}
+
+pub fn is_refusal(report: &Report) -> bool {
+    report.to_string().contains(REFUSAL)
 }
 
 /// Returns once this transaction waits for a lock in PostgreSQL. The holder may be waiting for its client's response.
@@ -56,6 +68,21 @@ pub async fn until_blocked(sql: &Sql, action: Action) {
     }
 }
 
+/// Whether it may have tried to write, and caught the error. PostgreSQL refuses a write before that leaves any trace.
+fn may_hide_refusal(code: &Code) -> bool {
+    let catches = |source: &String| {
+        lex(source).zip(lex(source).skip(1)).any(|(it, next)| it.is("exception") && next.is("when"))
+    };
+    let may_write = || {
+        code.visibility == Visibility::Commands
+            || code.has_any(&WRITERS)
+            || code.has_any(&DEFINITIONS)
+            || code.names.iter().any(|it| it.starts_with("lo_"))
+    };
+    code.visibility == Visibility::Hidden
+        || code.sources.iter().any(catches) && (code.is_foreign || may_write())
+}
+
 impl Locking<'_> {
     /// Runs a statement that may write nothing, and refuses it if it turns out to have used a table.
     pub async fn run_without_tables(&self, query: Query<'_>) -> Result<Done, Trouble> {
@@ -70,6 +97,7 @@ impl Locking<'_> {
         self.note_unkeyed();
         // It does not lock the catalog, but must see each change to that which has been acknowledged.
         self.catch_up_with(&Reach::default()).await?;
+        self.vet_reader(query, true).await?;
         self.command(&format!("SAVEPOINT amalgam; {NO_WORKERS}; {READ_ONLY}")).await?;
         let before = Scans::look_at_any_level(connection).await?;
         let done = match query.run(connection).await {
@@ -85,7 +113,9 @@ impl Locking<'_> {
         let done = done?;
         outsiders::check(connection, query).await?;
         let code = Code::after(query, connection).await?;
-        if !outsiders::tables_in_reach(connection, &code, query).await?.is_empty() {
+        if may_hide_refusal(&code)
+            || !outsiders::tables_in_reach(connection, &code, query).await?.is_empty()
+        {
             return refused();
         }
         self.command(&format!("RELEASE amalgam; {}", connection.own_settings())).await?;

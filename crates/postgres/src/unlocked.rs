@@ -7,11 +7,12 @@ use crate::{
     connection::Trouble,
     keyed::Keyed,
     lock,
-    locking::{Locking, READ_ONLY},
+    locking::Locking,
     outsiders::{self, NO_WORKERS},
     query::{Done, Query},
     reach::Reach,
     reasons::reason,
+    savepoints::KEEP_CONSTRAINTS,
     scans::{self, Scans},
     shape::{OnConflict, Shape, Verb},
     stamps::Known,
@@ -35,7 +36,10 @@ impl Locking<'_> {
         self.note_unkeyed();
         self.check_numbers(query).await?;
         let mut done = match query.is_read_only_in(self.txn) {
-            true => self.run_read_only(query).await?,
+            true => {
+                self.vet_reader(query, true).await?;
+                self.read_only(query.run(self.connection)).await?
+            }
             false => self.apart(query, self.run_freely(query)).await?,
         };
         if query.relayed.is_some() {
@@ -54,7 +58,8 @@ impl Locking<'_> {
         }
         loop {
             let numbers = self.numbers_for(query).await?;
-            self.command(&format!("SAVEPOINT amalgam_trial; {NO_WORKERS}")).await?;
+            self.command(&format!("SAVEPOINT amalgam_trial; {KEEP_CONSTRAINTS}; {NO_WORKERS}"))
+                .await?;
             let before = Scans::look(connection).await?;
             let done = match Box::pin(self.run_unlocked(query)).await {
                 Err(trouble) if reason(&trouble) != Reason::Vetoed => return Err(trouble),
@@ -172,19 +177,12 @@ impl Locking<'_> {
         if self.adapter.locks_reads {
             let written = scans::written_tables(self.connection).await?;
             may_hide_write &= !written.is_empty();
-            self.claim_written(written.iter().map(String::as_str).collect()).await?;
+            self.claim_written(query, written).await?;
         }
         if may_hide_write {
             done.touched.written.add_everything();
         }
         Ok(done)
-    }
-
-    pub async fn run_read_only(&self, query: Query<'_>) -> Result<Done, Trouble> {
-        self.command(&format!("SAVEPOINT amalgam; {READ_ONLY}")).await?;
-        let done = query.run(self.connection).await?;
-        let ids = self.connection.texts(&format!("{IDS}; RELEASE amalgam; {IDS}")).await?;
-        Ok(Done { may_have_written: ids.first() != ids.last(), ..done })
     }
 
     /// Describes its table, which it does not lock first.

@@ -14,32 +14,33 @@ use amalgam::Caller;
 use crate::{
     keyed::Keyed,
     lock,
+    relation::Relation,
     shape::Strength,
     tables::{Need, Tables},
 };
 
 const LOSERS_MAX: usize = 1024;
 
-/// Tables by name.
-type Names = BTreeSet<String>;
+/// Of tables.
+type Ids = BTreeSet<u32>;
 
 /// One part's.
 #[derive(Default)]
 pub struct Upgrades {
     /// What its earlier tries were waiting to write.
-    expected: Mutex<Names>,
+    expected: Mutex<Ids>,
     /// What its running statement wants to write.
-    asked: Mutex<Names>,
+    asked: Mutex<Ids>,
 }
 
 impl Upgrades {
-    pub fn is_expected(&self, table: &str) -> bool {
-        lock(&self.expected).contains(table)
+    pub fn is_expected(&self, table: &Relation) -> bool {
+        lock(&self.expected).contains(&table.id)
     }
 
     pub fn note(&self, keyed: &Keyed) {
         if keyed.shape.strength != Strength::Share {
-            lock(&self.asked).insert(keyed.table.root.clone());
+            lock(&self.asked).insert(keyed.table.root.id);
         }
     }
 
@@ -48,7 +49,7 @@ impl Upgrades {
         let mut tables = tables.clone();
         for (table, need) in &mut tables {
             match need {
-                Need::Write => _ = lock(&self.asked).insert(table.clone()),
+                Need::Write => _ = lock(&self.asked).insert(table.id),
                 Need::Read if self.is_expected(table) => *need = Need::Write,
                 _ => {}
             }
@@ -63,7 +64,7 @@ impl Upgrades {
 
 /// The last transactions that aborted in such a statement. All tries of one have the same age.
 #[derive(Default)]
-pub struct Losers(Mutex<VecDeque<(u64, Names)>>);
+pub struct Losers(Mutex<VecDeque<(u64, Ids)>>);
 
 impl Losers {
     /// For a part that has aborted.

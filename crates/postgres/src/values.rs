@@ -98,7 +98,8 @@ impl Term {
 
     /// Whether a column of this type is compared with it as that column's index does. To compare it with a float, for
     /// one, PostgreSQL rounds the column, and several of its values may then be equal.
-    pub fn equals_one_at_most(&self, column: u32, arguments: Arguments) -> bool {
+    /// It `is_array` if it stands for all of its members. In `ANY(ARRAY[$1])` it does not, yet PostgreSQL takes an array.
+    pub fn equals_one_at_most(&self, column: u32, is_array: bool, arguments: Arguments) -> bool {
         let (Source::Parameter(index), None, Some(types)) =
             (&self.source, self.cast, arguments.types)
         else {
@@ -106,9 +107,10 @@ impl Term {
         };
         let fits =
             |it: &Type| it.oid() == column || *it == Type::NUMERIC || Class::of(it).is_some();
-        types
-            .get(*index)
-            .is_some_and(|it| fits(it) || matches!(it.kind(), Kind::Array(member) if fits(member)))
+        types.get(*index).is_some_and(|it| match it.kind() {
+            Kind::Array(member) if is_array => fits(member),
+            _ => fits(it),
+        })
     }
 
     /// What it is for a column of this class.

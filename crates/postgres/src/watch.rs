@@ -37,6 +37,7 @@ use crate::{
     names::txn_of,
     part::{Activity, Part},
     sharers::Search,
+    suspects,
 };
 
 /// A statement that is over sooner costs no look.
@@ -247,14 +248,21 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
     }
     let rows = adapter.watch.lookout.ask(adapter, BLOCKERS, &waiters).await?;
     let mut bypassers = Bypassers::default();
-    if rows
-        .iter()
-        .flat_map(|it| it.get::<_, Vec<i32>>(1))
-        .any(|it| it != 0 && !before.contains_key(&it))
-    {
+    let rows = rows.iter().map(|it| Ok((it.get(0)?, it.get(1)?, it.get(2)?)));
+    let rows: Vec<(i32, Vec<i32>, Vec<&str>)> = rows.collect::<Result<_, Trouble>>()?;
+    if rows.iter().flat_map(|it| &it.1).any(|it| *it != 0 && !before.contains_key(it)) {
         bypassers = Bypassers::read(adapter, &Vec::from_iter(before.keys().copied())).await?;
     }
     let searches = search_sharers(adapter, &before).await;
+    for (pid, pids, _) in &rows {
+        let part_at = |pid: &i32| before.get(pid).map(|it| &it.0);
+        if let Some((waiter, stance)) = before.get(pid)
+            && let Some(search) = searches.get(stance)
+            && let Some(first) = pids.first().and_then(|pid| Some((*pid, part_at(pid)?)))
+        {
+            suspects::find(adapter, [(*pid, waiter), first], search, part_at).await?;
+        }
+    }
     let after = read_stances(adapter).await?;
     // A part has one backend, once, so it had that between the readings too.
     let part_at = |pid: &i32| {
@@ -262,11 +270,9 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         Arc::ptr_eq(part, later).then_some(part)
     };
 
-    let blocked = rows.iter().filter_map(|row| {
-        let pid = row.get(0);
+    let blocked = rows.into_iter().filter_map(|(pid, mut pids, prepared)| {
         let waiter =
             before.get(&pid).filter(|it| after.get(&pid).is_some_and(|now| now.1 == it.1))?;
-        let mut pids: Vec<i32> = row.get(1);
         let first = pids.first().and_then(part_at);
         let path = bypassers.follow(&mut pids);
         // PostgreSQL itself breaks a cycle that has no other member of ours.
@@ -304,9 +310,11 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
             _ => {}
         }
         let key = wanted.filter(|_| is_for_row).map_or_else(|| lock.clone(), |it| it.row);
-        let prepared = row.get::<_, Vec<&str>>(2).into_iter();
-        let prepared = prepared.filter(|gid| adapter.promises.contains(gid)).filter_map(txn_of);
-        let blockers = Vec::from_iter(blockers.iter().map(|part| part.txn.id()).chain(prepared));
+        let prepared =
+            prepared.into_iter().filter(|gid| adapter.promises.contains(gid)).filter_map(txn_of);
+        let suspects = suspects::of(&waiter.0);
+        let blockers = blockers.into_iter().chain(&suspects).map(|part| part.txn.id());
+        let blockers = Vec::from_iter(blockers.chain(prepared));
         (!blockers.is_empty()).then(|| Blocked { waiter: waiter.clone(), key, blockers, path })
     });
     Ok(blocked.collect())
@@ -348,11 +356,11 @@ async fn read_stances(adapter: &Adapter) -> Result<HashMap<i32, Sighted>, Troubl
     let rows = adapter.watch.lookout.ask(adapter, AWAITED, &pids).await?;
     let live = lock(&adapter.parts);
     let sighted = rows.iter().filter_map(|row| {
-        let backend = Backend { pid: row.get(0), started: row.get(1) };
+        let backend = Backend { pid: row.get(0).ok()?, started: row.get(1).ok()? };
         let (part, activity) = parts.remove(&backend)?;
-        let (since, now) = (row.get::<_, Option<_>>(2), part.activity());
-        let awaited =
-            since.filter(|_| now == activity).map(|since| Awaited { since, lock: row.get(3) });
+        let (since, now) = (row.get::<Option<_>>(2).ok()?, part.activity());
+        let lock = row.get(3).ok()?;
+        let awaited = since.filter(|_| now == activity).map(|since| Awaited { since, lock });
         let stance = Stance { serial: part.serial, activity, awaited };
         let is_live = live.get(&part.txn.id()).is_some_and(|it| Arc::ptr_eq(it, &part));
         (is_live && now.has_seat).then_some((backend.pid, (part, stance)))

@@ -1,6 +1,6 @@
 //! Faults that are still open. Each test is expected to fail.
 
-use crate::fleet::{Fleet, assert_broken, bump, first_abort, get, sql, tea};
+use crate::fleet::{Fleet, bump, sql};
 
 // Known issue: journal/bugs/postgres-deferred-wait-times-out.md
 #[tokio::test]
@@ -17,21 +17,6 @@ async fn a_deferred_constraint_may_wait_until_its_deadline() {
         && error.to_string().contains("SET CONSTRAINTS");
     assert!(is_cut_short, "another abort: {error}");
     panic!("it aborted long before its deadline");
-}
-
-// Known issue: journal/bugs/postgres-sharer-of-an-unknown-row.md
-#[tokio::test]
-#[should_panic(expected = "through a row that nothing names: Some(Timeout)")]
-async fn a_cycle_through_a_second_sharer_is_broken_although_nothing_names_its_row() {
-    let fleet = Fleet::start(4).await;
-    let (bystander, sharer, writer) =
-        (fleet.begin().await, fleet.begin().await, fleet.begin_briefly().await);
-    for (txn, cell) in [(&bystander, 1), (&bystander, 0), (&sharer, 0), (&writer, 0)] {
-        sql(txn, 1, &get(cell)).await.unwrap();
-    }
-    tea(&writer).await.unwrap();
-    let row = async { sql(&writer, 1, "UPDATE cells SET n = 1 WHERE id < 1").await.map(drop) };
-    assert_broken("through a row that nothing names", first_abort(tea(&sharer), row).await);
 }
 
 // Known issue: journal/bugs/postgres-doubt-holds-up-a-snapshot.md

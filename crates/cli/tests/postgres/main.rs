@@ -33,6 +33,7 @@ mod sets;
 mod snapshots;
 mod stamps;
 mod statements;
+mod suspects;
 #[allow(dead_code)]
 #[path = "../sdk/tripwire.rs"]
 mod tripwire;

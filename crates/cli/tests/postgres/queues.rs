@@ -269,9 +269,7 @@ async fn the_search_for_a_rows_sharers_asks_nobody_whose_keys_name_other_rows() 
     }
 }
 
-// Known issue: journal/bugs/postgres-rows-thrash.md
 #[tokio::test]
-#[should_panic(expected = "one row's queue has taken every connection")]
 async fn readers_that_can_yield_are_turned_away_from_a_long_queue_for_a_row() {
     let (fleet, row) = (Fleet::start(16).await, &*get(0));
     let holder = fleet.begin().await;

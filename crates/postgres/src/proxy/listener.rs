@@ -13,7 +13,7 @@ use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, UnixListener, UnixStream};
 
-use super::client::Client;
+use super::{client::Client, peers};
 
 /// A client whose machine has gone would otherwise keep its place for ever.
 const KEEPALIVE: TcpKeepalive =
@@ -38,6 +38,8 @@ pub struct Pass {
     pub reader_password: Option<Arc<str>>,
     /// It needs neither, since it is the proxy's own user.
     pub is_granted: bool,
+    /// That of its process, if that is on this machine.
+    pub user: Option<u32>,
 }
 
 impl Listener {
@@ -74,18 +76,28 @@ impl Listener {
         let (reader_password, tls) = (self.reader_password.clone(), self.tls.clone());
         match &self.kind {
             Kind::Tcp { socket, password } => {
-                let (stream, _) = socket.accept().await?;
+                let (stream, address) = socket.accept().await?;
+                let user = peers::user_of(address, stream.local_addr()?);
                 stream.set_nodelay(true)?;
                 SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-                let pass =
-                    Pass { password: Some(password.clone()), reader_password, is_granted: false };
+                let pass = Pass {
+                    password: Some(password.clone()),
+                    reader_password,
+                    is_granted: false,
+                    user,
+                };
                 Ok((Client::new(Box::new(stream), tls), pass))
             }
             Kind::Unix { socket, password, user } => {
                 let (stream, _) = socket.accept().await?;
-                let is_granted =
-                    password.is_none() && [0, *user].contains(&stream.peer_cred()?.uid());
-                let pass = Pass { password: password.clone(), reader_password, is_granted };
+                let peer = stream.peer_cred()?.uid();
+                let is_granted = password.is_none() && [0, *user].contains(&peer);
+                let pass = Pass {
+                    password: password.clone(),
+                    reader_password,
+                    is_granted,
+                    user: Some(peer),
+                };
                 Ok((Client::new(Box::new(stream), tls), pass))
             }
         }

@@ -10,7 +10,9 @@ use pgwire::messages::{
 use subtle::ConstantTimeEq;
 use tokio::{sync::Notify, time::timeout};
 
-use super::{Proxy, client::Client, listener::Pass, session::Session, variables::Variables};
+use super::{
+    Proxy, client::Client, listener::Pass, rights::Rights, session::Session, variables::Variables,
+};
 use crate::{lock, report::Report};
 
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -61,7 +63,7 @@ async fn start(
     if startup.protocol_number_minor > 0 || !extensions.is_empty() {
         client.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions.into_keys().collect()));
     }
-    let is_reader = authenticate(client, pass).await?;
+    let rights = Rights::new(pass.user, authenticate(client, pass).await?);
     client.send(Authentication::Ok);
     client.note_admitted();
 
@@ -77,7 +79,7 @@ async fn start(
     cancellations.retain(|_, it| it.strong_count() > 0);
     cancellations.insert(key, Arc::downgrade(&cancelled));
     client.send(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
-    Ok(Session::new(proxy.clone(), variables, cancelled, is_reader))
+    Ok(Session::new(proxy.clone(), variables, cancelled, rights))
 }
 
 /// True if it may only read.

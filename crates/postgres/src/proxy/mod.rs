@@ -7,10 +7,11 @@
 //!
 //! | module | |
 //! | --- | --- |
-//! | `listener`, `client`, `login` | accept a client, frame its messages, and let it in |
+//! | `listener`, `peers`, `client`, `login` | accept a client, frame its messages, and let it in |
 //! | `protocol` | the simple and the extended query protocols: statements, portals and `Sync` |
 //! | `commands`, `session`, `blocks`, `held` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
 //! | `variables`, `set_config`, `read_back` | check and keep a client's settings |
+//! | `rights` | what a client may do, by its password and by the list of callers |
 //! | `work` | the call in which a client's statements run |
 
 mod blocks;
@@ -19,8 +20,10 @@ mod commands;
 mod held;
 mod listener;
 mod login;
+mod peers;
 mod protocol;
 mod read_back;
+mod rights;
 mod session;
 mod set_config;
 mod variables;

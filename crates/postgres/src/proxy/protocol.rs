@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use amalgam_sql::{first_word, lex, split};
+use amalgam_sql::{first_word, lex, split_as};
 use pgwire::messages::{
     PgWireFrontendMessage as Frontend,
     data::{FieldDescription, NoData, ParameterDescription, RowDescription},
@@ -169,7 +169,7 @@ impl<'a> Conversation<'a> {
     async fn query(&mut self, text: &str) -> Result<(), Report> {
         self.portals.remove(&None);
         // PostgreSQL is sent each in a way that allows only one statement, so none can hide in another.
-        let texts = split(text);
+        let texts = split_as(text, self.session.variables.strings());
         let commits = |it: &(usize, &str)| {
             ["commit", "end"].iter().any(|verb| verb.eq_ignore_ascii_case(first_word(it.1)))
         };

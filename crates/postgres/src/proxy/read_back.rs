@@ -13,9 +13,15 @@ use super::{
     session::{Binding, Session, Statement},
     set_config::{Setter, read_by},
     variables::{FIXED, Scope, UNJOINED_WRITES},
-    work::Work,
 };
-use crate::{code::Code, lock, query::Query, raw::Answer, report::Report, values::literal};
+use crate::{
+    code::{Code, Visibility},
+    lock,
+    query::Query,
+    raw::Answer,
+    report::Report,
+    values::literal,
+};
 
 /// The adapter makes these for itself.
 const OWN: [&str; 7] = [
@@ -75,6 +81,13 @@ impl Session {
             let strings = code.strings(&statement.text).chain(values.map(str::to_owned)).collect();
             setters.extend(self.setters_in(strings, client).await?);
         }
+        if code.visibility == Visibility::Hidden && !self.proxy.declared.is_complete {
+            return unsupported(
+                "dynamic SQL that it cannot read, or code in a language other than SQL, PL/pgSQL and C, since a \
+                 setting which that makes would be lost unless it is declared. Declare all such settings with \
+                 --setting, and say so with --all-settings-declared",
+            );
+        }
         let mut names = BTreeSet::from_iter(setters.iter().filter_map(|it| it.name.clone()));
         if code.is_opaque() || code.has_any(&["pg_settings"]) || names.contains("all") {
             names.extend(self.variables.settings().0.keys().cloned());
@@ -98,7 +111,7 @@ impl Session {
         }
         self.keep_changes(&Vec::from_iter(names.clone()), &setters, client).await?;
         // Hidden SQL may have made a local value last, which shows only after the commit.
-        if code.is_opaque() && !self.work.as_ref().is_some_and(Work::is_joined) {
+        if code.is_opaque() && !self.is_joined() {
             let (current, lasting) = (&self.variables.settings().0, &self.variables.lasting().0);
             names.retain(|it| {
                 it.contains('.') && !is_ours(it) && current.get(it) != lasting.get(it)
@@ -176,8 +189,10 @@ impl Session {
     pub(super) fn ask_for_scopes(&self) -> Result<(), Report> {
         let names = Vec::from_iter(self.variables.of_unknown_scope.iter().cloned());
         let Some(work) = self.work.as_ref().filter(|_| !names.is_empty()) else { return Ok(()) };
-        // The adapter prepares under its own role.
-        if let Some(name) = names.iter().find(|it| work.is_joined() || *it == "role") {
+        // The adapter prepares under its own role, and rolls a reader's work back.
+        if let Some(name) =
+            names.iter().find(|it| work.is_joined() || self.is_reader() || *it == "role")
+        {
             return unsupported(&format!(
                 "code that may have set {name} either for the transaction or for the session. Use SET LOCAL there, \
                  or SET or RESET it before the COMMIT"

@@ -19,6 +19,7 @@ use super::{
     client::Client,
     commands::{Argument, Command, Function, Modes, unsupported},
     held::Held,
+    rights::{Rights, unlisted},
     variables::{self, Variables, shown_to},
     work::{Work, client_has_gone},
 };
@@ -45,8 +46,7 @@ pub struct Session {
     pub(super) work: Option<Work>,
     pub(super) held: Held,
     cancelled: Arc<Notify>,
-    /// Its password allows only read-only transactions.
-    is_reader: bool,
+    pub(super) rights: Rights,
 }
 
 pub struct Statement {
@@ -74,7 +74,7 @@ impl Session {
         proxy: Arc<Proxy>,
         variables: Variables,
         cancelled: Arc<Notify>,
-        is_reader: bool,
+        rights: Rights,
     ) -> Self {
         Self {
             proxy,
@@ -87,7 +87,7 @@ impl Session {
             held: Held::default(),
             work: None,
             cancelled,
-            is_reader,
+            rights,
         }
     }
 
@@ -134,6 +134,7 @@ impl Session {
         match &statement.command {
             Command::Sql | Command::Configure(_) => {
                 let had_work = self.work.is_some();
+                self.renew_rights().await?;
                 answer = self
                     .relay(statement, &Binding::default(), Action::Describe, client)
                     .await?
@@ -302,7 +303,7 @@ impl Session {
     }
 
     fn set_modes(&mut self, Modes { is_read_only, isolation }: Modes) -> Result<(), Report> {
-        if is_read_only == Some(false) && self.is_reader {
+        if is_read_only == Some(false) && self.rights.has_readers_password() {
             return Err(Report::new("25006", "this connection's password allows only reads"));
         }
         if is_read_only == Some(false) && self.is_read_only() && self.work.is_some() {
@@ -380,11 +381,20 @@ impl Session {
 
     /// Whether it must keep off the user's tables for now.
     fn must_join_first(&self) -> bool {
-        self.variables.refuses_unjoined_work() && !self.work.as_ref().is_some_and(Work::is_joined)
+        self.variables.refuses_unjoined_work() && !self.is_joined() || self.is_unlisted()
+    }
+
+    /// Before anything that may begin a transaction of the proxy's own.
+    async fn renew_rights(&mut self) -> Result<(), Report> {
+        if self.work.is_none() {
+            self.rights.renew(&self.proxy).await?;
+        }
+        Ok(())
     }
 
     fn is_read_only(&self) -> bool {
-        self.is_reader || self.modes.is_read_only.unwrap_or_else(|| self.variables.is_read_only())
+        self.rights.has_readers_password()
+            || self.modes.is_read_only.unwrap_or_else(|| self.variables.is_read_only())
     }
 
     fn end(&mut self, is_committed: bool) {
@@ -400,6 +410,9 @@ impl Session {
         value: &[u8],
         client: &mut Client,
     ) -> Result<String, Report> {
+        if function != Function::Join {
+            self.renew_rights().await?;
+        }
         match (function, self.work.is_some()) {
             (Function::Join, true) => {
                 Err(Report::new("25001", "amalgam_join must be the first query of its transaction"))
@@ -413,6 +426,7 @@ impl Session {
                 let work = Work::join(&self.proxy, String::from_utf8_lossy(value).into()).await?;
                 Ok(self.work.insert(work).sql.id().to_string())
             }
+            (Function::Lock, _) if self.is_unlisted() => Err(unlisted()),
             (Function::Lock, _) if self.must_join_first() => {
                 Err(Error::from(unjoined::refusal()).into())
             }
@@ -432,8 +446,18 @@ impl Session {
         binding: &Binding,
         client: &mut Client,
     ) -> Result<Done, Report> {
+        self.renew_rights().await?;
+        // The statistics have values from the tables, and other clients' statements.
+        let query = Query { text: &statement.text, parameters: &[], relayed: None };
+        if self.is_unlisted() && query.mentions("pg_stat") {
+            return Err(unlisted());
+        }
         if self.must_join_first() {
-            return self.relay(statement, binding, Action::RunWithoutTables, client).await;
+            let is_unlisted = self.is_unlisted();
+            let done = self.relay(statement, binding, Action::RunWithoutTables, client).await;
+            return done.map_err(|it| {
+                if is_unlisted && unjoined::is_refusal(&it) { unlisted() } else { it }
+            });
         }
         let locks_reads = self.variables.locks_reads();
         let isolation = self.modes.isolation.unwrap_or(self.variables.isolation()).to_uppercase();
@@ -464,9 +488,8 @@ impl Session {
     ) -> Result<Done, Report> {
         let settings = &shown_to(text, self.variables.settings());
         let (renewed, is_read_only) =
-            (&std::mem::take(&mut self.variables.renewed), self.is_read_only());
-        let is_joined = self.work.as_ref().is_some_and(Work::is_joined);
-        let lasting = (!is_joined).then(|| shown_to(text, self.variables.lasting()));
+            (&std::mem::take(&mut self.variables.renewed), self.is_read_only() || self.is_reader());
+        let lasting = (!self.is_joined()).then(|| shown_to(text, self.variables.lasting()));
         let savepoints = &Vec::from_iter(self.savepoints.iter().map(|it| it.id));
         let parameters = &Vec::from_iter(values.iter().map(|it| it as &(dyn ToSql + Sync)));
         let query = Query {
@@ -481,6 +504,7 @@ impl Session {
                 lasting: lasting.as_ref(),
                 savepoints,
                 is_read_only,
+                is_by_reader: self.is_reader(),
             }),
         };
         let must_not_wait = self.must_join_first();

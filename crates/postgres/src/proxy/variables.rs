@@ -3,11 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use amalgam_sql::Strings;
 use tokio::time::timeout;
 
 use super::{Proxy, read_back::values_query};
 use crate::{
     connection::{Trouble, promptly},
+    locking::READ_ONLY,
     patience::COURTESY,
     report::Report,
     settings::{Renewed, Settings},
@@ -31,6 +33,7 @@ const REPORTED: [&str; 12] = [
 ];
 pub const READS: &str = "amalgam.reads";
 pub const UNJOINED_WRITES: &str = "amalgam.unjoined_writes";
+const STRINGS: &str = "standard_conforming_strings";
 /// The adapter relies on these, and the value of `seed` cannot be read back.
 pub const FIXED: [&str; 8] = [
     "standard_conforming_strings",
@@ -137,6 +140,13 @@ impl Variables {
         self.settings().0.get("default_transaction_isolation").unwrap_or(&self.isolation)
     }
 
+    /// How PostgreSQL reads its strings. The database or the role may have chosen that.
+    pub fn strings(&self) -> Strings {
+        let mut reported = REPORTED.into_iter().zip(&self.current.reported);
+        let is_off = reported.any(|(name, value)| name == STRINGS && value == "off");
+        if is_off { Strings::Escaping } else { Strings::Standard }
+    }
+
     pub fn is_read_only(&self) -> bool {
         let mut reported = REPORTED.into_iter().zip(&self.current.reported);
         reported.any(|(name, value)| name == "default_transaction_read_only" && value == "on")
@@ -160,9 +170,12 @@ impl Variables {
             }
             Some(clause) => {
                 let (set, get) = (format!("SET LOCAL {clause}\n"), current_setting(name));
+                check_is_one_statement(proxy, &set).await?;
                 self.current.clone().look(proxy, &set, &[&get]).await?.pop()
             }
-            None if name == "transaction" || FIXED.contains(&name) => return Ok(()),
+            None if name == "transaction" || FIXED.contains(&name) && name != STRINGS => {
+                return Ok(());
+            }
             None => {
                 // It fails for a name that PostgreSQL does not know.
                 let reset = format!("pg_catalog.set_config({}, NULL, true)", literal(name));
@@ -198,7 +211,7 @@ impl Variables {
                 values.look(proxy, "", &[]).await?;
             }
         }
-        if !matches!(name, "application_name" | "standard_conforming_strings") {
+        if name != "application_name" {
             self.renewed.names.insert(name.to_owned());
         }
         Ok(())
@@ -315,6 +328,12 @@ pub fn shown_to(text: &str, settings: &Settings) -> Settings {
     settings
 }
 
+/// A client's text goes into a script only once PostgreSQL itself has read it as one statement.
+async fn check_is_one_statement(proxy: &Proxy, text: &str) -> Result<(), Report> {
+    let connection = proxy.adapter()?.control.connection().await.map_err(report)?;
+    promptly(connection.raw.describe(text, &[])).await.map(drop).map_err(report)
+}
+
 fn current_setting(name: &str) -> String {
     format!("pg_catalog.current_setting({})", literal(name))
 }
@@ -324,11 +343,11 @@ impl Values {
         self.settings.0.get(UNJOINED_WRITES).is_some_and(|it| it == "refused")
     }
 
-    /// Makes these settings for a moment, and runs a script.
+    /// Makes these settings for a moment, and runs a script read-only.
     async fn ask(&self, proxy: &Proxy, script: &str) -> Result<Vec<Vec<String>>, Report> {
         let settings = self.settings.statement(&Settings::default(), &BTreeSet::new());
         let (adapter, script) =
-            (proxy.adapter()?, format!("{}; {script}", settings.unwrap_or_default()));
+            (proxy.adapter()?, format!("{READ_ONLY}; {}; {script}", settings.unwrap_or_default()));
         promptly(async { adapter.control.connection().await?.texts(&script).await })
             .await
             .map_err(report)
@@ -342,9 +361,9 @@ impl Values {
         let word = value.replace(['-', '\''], "").to_lowercase();
         let refuse = |rule| Err(Report::new("0A000", format!("through this proxy, {name} {rule}")));
         match (name, &*word) {
-            ("application_name", _)
-            | ("client_encoding", "utf8" | "unicode" | "sql_ascii")
-            | ("standard_conforming_strings", "on") => Ok(()),
+            ("application_name", _) | ("client_encoding", "utf8" | "unicode" | "sql_ascii") => {
+                Ok(())
+            }
             ("client_encoding", _) => refuse("must be UTF8"),
             (READS, _) if value != "locked" && value != "unlocked" => {
                 refuse("must be locked or unlocked")
@@ -352,7 +371,9 @@ impl Values {
             (UNJOINED_WRITES, _) if value != "allowed" && value != "refused" => {
                 refuse("must be allowed or refused")
             }
-            _ if FIXED.contains(&name) => refuse("cannot be set"),
+            _ if FIXED.contains(&name) && (name, &*word) != (STRINGS, "on") => {
+                refuse("cannot be set")
+            }
             _ => {
                 self.settings.0.insert(name.to_owned(), value);
                 Ok(())

@@ -6,10 +6,13 @@ mod drivers;
 mod gateway;
 mod joins;
 mod leftovers;
+mod pairs;
+mod readers;
 mod rights;
 mod savepoints;
 mod sessions;
 mod stalls;
+mod surprises;
 mod tls;
 mod unjoined;
 
@@ -47,14 +50,29 @@ impl Proxy {
         (fleet, proxy)
     }
 
+    /// With these in place of the usual ones.
+    async fn start_with_options(options: &[&str]) -> (Fleet, Self) {
+        let mut fleet = Fleet::start(2).await;
+        fleet.stop_service(1).await;
+        fleet.wait_for_servers(1, 1).await;
+        let mut command = Self::bare_command(&fleet, fleet.cluster.socket(1));
+        command.args(options);
+        (fleet, Self::launch(command, 0).await)
+    }
+
     fn command(fleet: &Fleet) -> Command {
         Self::command_for(fleet, fleet.cluster.socket(1))
     }
 
     fn command_for(fleet: &Fleet, socket: PathBuf) -> Command {
+        let mut command = Self::bare_command(fleet, socket);
+        command.args(["--setting", "app.a", "--setting", SETTINGS, "--all-settings-declared"]);
+        command
+    }
+
+    fn bare_command(fleet: &Fleet, socket: PathBuf) -> Command {
         let mut command = Command::new(BINARY);
         command.args(["postgres", "db", &fleet.address(1), "--socket"]).arg(socket);
-        command.args(["--setting", "app.a", "--setting", SETTINGS]);
         command.stdin(Stdio::null()).kill_on_drop(true);
         command
     }
