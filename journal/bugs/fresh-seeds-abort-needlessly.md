@@ -1,23 +1,18 @@
 ---
-state: open
-kind: delay
-note: >
-  A few simulated runs in 100,000 show it, and more in fleets of over 48 hosts. A retry is safe.
+state: fixed
 ---
-# A transaction can abort as `failure` after its guardians have restarted in turn, or just after a cut has healed
+# A transaction could abort as `failure` after its guardians had restarted in turn, or just after a cut had healed
 
-Found by [fresh seeds](../final-check-0.4.0.md#the-seeds). Nothing was lost.
+Found by [fresh seeds](../final-check-0.4.0.md#the-seeds). Nothing was lost. The six seeds had three causes, and none was the rule for closed hosts that we had suspected.
 
-## How it shows
-| `amalgam sim --trace --seed` | the abort | what came before |
-| --- | --- | --- |
-| 931016420, also with `--defaults`; 931016768 with `--early-locks` | "its birth host lost the lead of its group" | Other hosts' daemons were restarted, one after another |
-| 931016331 with `--plans`; 931100381 with `--defaults`; 940000205 with `--hosts 64` | "host … cannot be reached" | In the two that we read, the caller was one of over 60 hosts, and had been cut off until 1.4 and 3.5 s before |
-| 940000671 with `--hosts 64` | "host 4 has restarted, and has yet to compare its log with host 46" | Not read |
+| `amalgam sim --trace --seed` | the abort | the cause | the fix |
+| --- | --- | --- | --- |
+| 931016331 with `--plans`; 931100381 with `--defaults`; 940000205 with `--hosts 64` | "host … cannot be reached" | The caller had been cut off, and over 16 of its pings were lost. That looks like a jam, in which a ping holds up the next for 8 s. So sound peers stayed down, unasked. It needs many peers, which is why only wide fleets showed it | A ping holds up nothing once a ping that left 100 ms later has been answered within 25 ms. No queue can then hold the earlier one |
+| 931016420; 931016768 with `--early-locks` | "its birth host lost the lead of its group" | Restarted guardians count again once the others have forced an entry. One of those others was far behind, on a busy disk. The ward saw no force for 500 ms, and ended its term, although that guardian was catching up | Entries that the others acknowledge count as progress too, for up to 1.5 s after the last force |
+| 940000671 with `--hosts 64` | "host 4 has restarted, and has yet to compare its log with host 46" | Both were well, but the link from one to their relay was cut. A relay is changed only after 5 s | Once no more than √n hosts are left to compare with, they are asked directly too |
 
-## The cause
-Not traced. The first row fails on `fdd6a935` too. **The others pass there, and are probably a regression** of the rule for [closed hosts](../news-storms.md), which acts above 48 hosts: of 700 seeds with 64 hosts, two fail now, and none did then.
-In one trace the caller's last pings were lost in the cut, and it sent none afterwards. Only an answer clears a peer, so that one still counted as down when it was next wanted.
+## What it costs
+A decision may wait 1.5 s longer for a guardian that crawls, before a new term lets the restarted ones count. After a power loss a host of a wide fleet makes up to √n more links.
 
 ## Tests
-Two in `dev/sim/tests/open_seeds.rs`, which are expected to fail.
+`pings_that_a_cut_has_swallowed_hold_up_no_check_once_a_later_one_is_answered_at_once`, `a_guardian_that_restarts_while_another_catches_up_costs_no_term` and `in_a_wide_fleet_two_hosts_compare_although_their_relays_cannot_reach_them`. Two of the seeds are in `dev/sim/tests/open_seeds.rs`.

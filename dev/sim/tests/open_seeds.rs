@@ -7,16 +7,12 @@ fn passes(seed: u64) {
     }
 }
 
-// Known issue: journal/bugs/fresh-seeds-abort-needlessly.md
 #[test]
-#[should_panic(expected = "lost the lead of its group")]
 fn a_host_whose_guardians_restart_in_turn_aborts_nothing() {
     passes(931016420);
 }
 
-// Known issue: journal/bugs/fresh-seeds-abort-needlessly.md
 #[test]
-#[should_panic(expected = "host 6 cannot be reached")]
 fn a_host_that_was_cut_off_calls_a_sound_one_again() {
     passes(amalgam_sim::PLANS | 931016331);
 }

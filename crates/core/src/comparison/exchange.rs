@@ -81,7 +81,12 @@ pub(super) fn flush(cx: &mut Context) {
     }
     if let Some((hosts, since)) = cx.comparison.roll_call.take_round(cx.now, &cx.config.placement) {
         if relays::are_used(&cx.config) {
+            // The relay's link to a host may be the only one that is cut. A few more links cost little.
+            let are_few = hosts.len() <= cx.config.placement.hosts().isqrt() as usize;
             for host in hosts {
+                if are_few {
+                    ask(cx, question(cx, host), false);
+                }
                 let relay = relays::choose(cx, host, since);
                 send(cx, relay, question(cx, host));
             }

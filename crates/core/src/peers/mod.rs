@@ -12,6 +12,7 @@
 //! 3. Each awaited peer gets a check a second. Any more come out of one budget, of which half is kept for pressing waits.
 //! 4. In a *jam*, a check waits until the peer has answered all earlier pings. So checks leave no faster than the
 //!    network and the peers get through them. Otherwise a check a second for each pair of hosts could keep up the jam.
+//!    A ping that a much later one has overtaken is not in a queue, and holds up no check: a cut has swallowed it.
 //!
 //! One stall can begin waits on every host at once. Their checks would then fill the network's queue once a second,
 //! so each host moves the checks of its old waits to its own *phase*, a fixed point of each second.
@@ -132,12 +133,6 @@ struct Peer {
     has_spoken: bool,
 }
 
-impl Peer {
-    fn pings_out(&self, now: Time) -> u32 {
-        if now.since(self.pinged_at) < PING_LIFE { self.pings } else { 0 }
-    }
-}
-
 /// A peer that owes an answer.
 #[derive(Default)]
 struct Debtor {
@@ -162,6 +157,8 @@ pub(crate) struct Peers {
     round_trip: Hedge,
     lull: Duration,
     is_jammed: bool,
+    /// When the last ping left that was answered promptly.
+    clear_at: Time,
     answer_time_min: Duration,
     /// Those since then.
     answers: (Time, Answers),
@@ -185,6 +182,7 @@ impl Peers {
             round_trip: Hedge::default(),
             lull: Duration::ZERO,
             is_jammed: false,
+            clear_at: Time::default(),
             answer_time_min: Duration::ZERO,
             answers: Default::default(),
             late: FxHashMap::default(),
@@ -256,7 +254,14 @@ impl Peers {
 
     /// Whether a question for this peer would only queue behind others, and so should wait.
     pub fn is_backed_up(&self, now: Time, host: HostId) -> bool {
-        self.is_jammed && self.peers.get(host as usize).is_some_and(|it| it.pings_out(now) > 0)
+        self.is_jammed
+            && self.peers.get(host as usize).is_some_and(|it| self.pings_out(now, it) > 0)
+    }
+
+    /// Those that may still be on their way.
+    fn pings_out(&self, now: Time, peer: &Peer) -> u32 {
+        let is_overtaken = self.clear_at.since(peer.pinged_at) >= TICK_MAX;
+        if is_overtaken || now.since(peer.pinged_at) >= PING_LIFE { 0 } else { peer.pings }
     }
 
     /// The check that leaves for this host in this turn, if one does.
@@ -286,7 +291,7 @@ impl Peers {
         if relays::is_wide(self.peers.len() as u32) {
             self.check_closed(now);
         }
-        let behind = self.peers.iter().filter(|it| it.pings_out(now) > 0);
+        let behind = self.peers.iter().filter(|it| self.pings_out(now, it) > 0);
         self.is_jammed = !self.lull.is_zero() && behind.count() > JAM_PEERS;
         self.debtors.retain(|&host, _| now.since(self.peers[host as usize].wanted_at) <= INTEREST);
         for host in Vec::from_iter(self.debtors.keys().copied()) {
@@ -319,6 +324,7 @@ impl Peers {
 
     fn begin_check(&mut self, now: Time, host: HostId, at_least: Check) {
         let (longest, (_, uptime)) = (self.longest_interval(), self.uptime);
+        let pings_out = self.pings_out(now, &self.peers[host as usize]);
         let (is_backed_up, peer) = (self.is_backed_up(now, host), &mut self.peers[host as usize]);
         peer.checked_at = now;
         if host != self.this_host {
@@ -328,7 +334,7 @@ impl Peers {
                 // The earlier ping stands in for this one, so a silence is noticed as soon.
                 return;
             } else if !debtor.was_lost && !self.checks.contains_key(&host) {
-                (peer.pinged_at, peer.pings) = (now, peer.pings_out(now).saturating_add(1));
+                (peer.pinged_at, peer.pings) = (now, pings_out.saturating_add(1));
             }
         }
         let check = self.checks.entry(host).or_insert(Check::Brief);
@@ -365,6 +371,9 @@ impl Peers {
             (peer.checked_at, self.tick_at) = (Time::default(), now);
         }
         if matches!(message, Message::Pong(_)) {
+            if peer.pings == 1 && now.since(peer.pinged_at) < TICK {
+                self.clear_at = self.clear_at.max(peer.pinged_at);
+            }
             // Counting afresh in quiet times makes up for any ping that was lost.
             peer.pings = if self.lull.is_zero() { 0 } else { peer.pings.saturating_sub(1) };
         }

@@ -224,3 +224,16 @@ fn a_narrow_fleet_shuns_nobody() {
     peers.note_return(at(0), 5, true);
     assert!(peers.is_closed(at(1), 5) && !peers.is_shunned(at(1), 5));
 }
+
+#[test]
+fn pings_that_a_cut_has_swallowed_hold_up_no_check_once_a_later_one_is_answered_at_once() {
+    let waits = Vec::from_iter((1..=40).map(|host| (host, 0, Urgency::Routine)));
+    let mut peers = peers();
+    peers.lull = Duration::from_millis(500);
+    assert_eq!(turn(&mut peers, 1000, &waits).len(), 40);
+    assert!((1100..3000).step_by(100).all(|ms| turn(&mut peers, ms, &waits).is_empty()));
+    assert_eq!(turn(&mut peers, 3000, &[(41, 0, Urgency::Routine)]), [41]);
+    peers.heard(at(3001), 41, &Message::Pong(Default::default()));
+    let pinged = (3100..=4000).step_by(100).flat_map(|ms| turn(&mut peers, ms, &[]));
+    assert_eq!(BTreeSet::from_iter(pinged).len(), 40);
+}

@@ -550,3 +550,16 @@ fn change_members_behind_a_comparing_host(gets_entries: bool) {
     stage.pass_ms(3000);
     assert!(stage.status(0).open);
 }
+
+#[test]
+fn in_a_wide_fleet_two_hosts_compare_although_their_relays_cannot_reach_them() {
+    let mut stage = Stage::new(49);
+    // Host 14 is the relay from 0 to 16, and host 2 the one from 16 to 0.
+    stage.lose(|from, to, message| {
+        matches!(message, Message::Watermarks(_)) && [(14, 16), (2, 0)].contains(&(from, to))
+    });
+    stage.lose_power(0..49);
+    stage.crawl_ms(2500, 10);
+    let (owner, stores) = (stage.owner(30), [0, 16].map(|host| stage.server(host, "store")));
+    stage.transact(owner, &stores);
+}

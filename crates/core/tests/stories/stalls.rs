@@ -320,6 +320,26 @@ fn a_guardian_that_restarts_while_the_others_disks_are_slow_costs_no_term() {
 }
 
 #[test]
+fn a_guardian_that_restarts_while_another_catches_up_costs_no_term() {
+    let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
+    let (owner, store) = (stage.owner(0), stage.server(6, "store"));
+    stage.warm_up(owner, &[store]);
+    stage.hang_disks([5]);
+    (0..100).for_each(|_| _ = stage.transact(owner, &[store]));
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.crash(1);
+    stage.restart_daemon(3);
+    stage.pass_ms(400);
+    stage.step_disks();
+    stage.pass_ms(400);
+    assert_eq!(stage.counter(0, "guardians_readmitted"), 0, "host 5 has caught up too soon");
+    stage.resume_disks();
+    stage.pass_ms(100);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+}
+
+#[test]
 fn a_guardian_that_takes_over_for_a_fence_answers_it_without_being_asked_again() {
     let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
     let (owner, store) = (stage.owner(0), stage.server(6, "store"));

@@ -27,9 +27,11 @@ use prost::Message;
 use super::{OWN, Quorums, Replicas, Ticket, Turn, group::Group, writer::Writer};
 use crate::{Config, Time};
 
-/// The force that lets a guardian back in needs the ward's own disk, which may hang. It is given up when
-/// nothing has been forced for this long, unless so many disks are slow that a new term would be no quicker.
+/// The force that lets a guardian back in needs the other disks, of which one may hang. It is given up when
+/// they have got no further for this long, unless so many are slow that a new term would be no quicker.
 const MASKING_TIME_MAX: Duration = Duration::from_millis(500);
+/// The same if they get further, but complete no force. Decisions wait meanwhile.
+const CATCHING_UP_TIME_MAX: Duration = Duration::from_millis(1500);
 
 /// Whether the witnesses of an earlier term can show that the log has all that they witnessed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -73,8 +75,10 @@ enum State {
 struct Readmission {
     force: Ticket,
     incarnations: Vec<u64>,
-    /// The last force that was done, and when the next is overdue.
-    forced: Ticket,
+    /// The last force that was done, and when.
+    forced: (Ticket, Time),
+    /// See [`Group::reached_unmasked`].
+    reached: u64,
     give_up_at: Time,
 }
 
@@ -183,12 +187,18 @@ impl Witnessing {
                 writer,
             ),
             incarnations: incarnations.clone(),
-            forced,
+            forced: (forced, turn.now),
+            reached: group.reached_unmasked(),
             give_up_at,
         });
-        let is_all_slow = || readmission.give_up_at <= turn.now && !group.lacks_only_masked();
-        if readmission.forced < forced || is_all_slow() {
-            (readmission.forced, readmission.give_up_at) = (forced, give_up_at);
+        if readmission.forced.0 < forced {
+            (readmission.forced, readmission.give_up_at) = ((forced, turn.now), give_up_at);
+        }
+        let reached_before = std::mem::replace(&mut readmission.reached, group.reached_unmasked());
+        let is_catching_up = reached_before < readmission.reached
+            && turn.now.since(readmission.forced.1) < CATCHING_UP_TIME_MAX;
+        if is_catching_up || readmission.give_up_at <= turn.now && !group.lacks_only_masked() {
+            readmission.give_up_at = give_up_at;
         }
         if readmission.force <= forced {
             turn.out.count("guardians_readmitted");

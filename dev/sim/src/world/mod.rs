@@ -215,7 +215,7 @@ impl World {
     }
 
     pub fn write_trace(&mut self, machine: MachineId, line: String) {
-        const LINE_CHARS_MAX: usize = 400;
+        const LINE_CHARS_MAX: usize = 800;
         let (ms, us) = (self.now().0 / 1000, self.now().0 % 1000);
         let host = self.machines[machine].host;
         let copy = if self.current.get(host as usize) == Some(&machine) { "" } else { " (old)" };
