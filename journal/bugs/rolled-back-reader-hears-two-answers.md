@@ -1,15 +1,21 @@
 ---
-state: open
-kind: delay
-note: >
-  It changed nothing, so both answers agree on its effect.
+state: fixed
 ---
-# An owner that only read can hear `committed`, and then `failure` after its machine is rolled back
+# An owner that only read could hear `committed`, and then `failure` after its machine was rolled back
 
-Found by [the final check](../final-check-0.4.0.md#the-failures), once, in the audit's `reverts_in_two_copysets`. It breaks P93 of the audit's list, by which an owner that goes on twice hears one answer.
+Found by [the final check](../final-check-0.4.0.md#the-failures), in the audit's `reverts_in_two_copysets`. An independent reading then traced it: `ae1d4101` had taken out [an earlier fix](reverted-reader-hears-two-answers.md), and reversed its test.
 
 ## The cause
-Not traced. Probably it is that [a reader's commit is in no log](power-loss-erases-a-readers-commit.md), so the second history cannot learn of it, and aborts. `outcome` says `no_effect` of such a transaction in both, and a retry is safe.
+No log recorded a reader's commit, so that [no power loss could change its outcome](power-loss-erases-a-readers-commit.md). The second history lost its daemon, asked for the outcome, heard `no_effect`, and reported that as `failure`.
+
+## The fix
+A reader's commit marks its [receipt](../ids-and-outcomes.md#one-id-two-histories) as committed, and not its id. So the id is `no_effect` for ever, as before. The owner, which alone knows the receipt, asks for that too, and finds its commit.
+The record is a `Decided` under the receipt's number, which 0.4.0 already understands. With the word on rollbacks none is written.
+
+Two cases have no mark: a plan, which is run again and then has its replies, and a rollback that is joined by a power loss of most replicas within a second. See [what is left](readers-mark-is-lost.md).
+
+## What it costs
+About 20 bytes of log and one bit of ledger for each reader. No force, packet or round trip.
 
 ## Tests
-None but that scenario, which meets it by chance.
+`a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit` is back, and asks as an owner does. Its reversed form stays, since what it says of the id is right. `a_reader_that_gets_no_answer_finds_its_commit_by_its_receipt` is in Rust and Python. The planted bug is `reader-is-unmarked`.

@@ -181,8 +181,8 @@ export! {
     }
 
     fn resolve(env, host: jlong, txn: JString) -> jboolean {
-        let txn: TxnId = text(env, &txn)?.parse()?;
-        Ok(wait(HOSTS.get(host)?.0.resolve(txn))?.into())
+        let receipt: amalgam::Receipt = text(env, &txn)?.parse()?;
+        Ok(wait(HOSTS.get(host)?.0.resolve_receipt(receipt))?.into())
     }
 
     fn begin(
@@ -235,6 +235,11 @@ export! {
 
     fn id(env, owner: jlong) -> jstring {
         Ok(env.new_string(OWNERS.get(owner)?.caller.unproved_id().to_string())?.into_raw())
+    }
+
+    fn receipt(env, owner: jlong) -> jstring {
+        let receipt = wait(OWNERS.get(owner)?.receipt())?;
+        Ok(env.new_string(receipt.to_string())?.into_raw())
     }
 
     fn prove(env, owner: jlong, may_wait: jboolean) -> jstring {

@@ -93,6 +93,19 @@ impl Owner {
         self.active.lock().as_mut().and_then(|active| active.suspension.take());
     }
 
+    /// A resource joins by a call of the owner's, so the receipt waits for those.
+    pub async fn receipt(&self) -> Result<amalgam::Receipt> {
+        let joins = std::mem::take(&mut self.active.lock().as_mut().ok_or_else(has_ended)?.joins);
+        if let Err(error) = await_joins(joins).await {
+            self.caller.doom(match &error {
+                Error::Aborted(abort) => abort.clone(),
+                other => failure(other.to_string()),
+            });
+            return Err(error);
+        }
+        self.caller.receipt().await
+    }
+
     /// `prepare` gets the index of a resource, and may block. An unknown outcome is resolved if it can be.
     pub async fn commit(
         &self,
@@ -100,12 +113,7 @@ impl Owner {
     ) -> Result<()> {
         let Active { txn, mut prepares, joins, suspension } = self.end().ok_or_else(has_ended)?;
         drop(suspension);
-        for join in joins {
-            match join.await.map_err(|error| failure(error.to_string()))? {
-                Err(Error::Refused(why) | Error::Rejected(why)) => return Err(failure(why).into()),
-                joined => joined?,
-            }
-        }
+        await_joins(joins).await?;
         let mut commit = pin!(txn.commit());
         let outcome = loop {
             tokio::select! {
@@ -116,8 +124,7 @@ impl Owner {
         };
         drop(prepares);
         match outcome {
-            Err(Error::Unknown(id)) if self.host.resolve(id).await? => Ok(()),
-            Err(Error::Unknown(_)) => Err(failure("the host failed during the commit").into()),
+            Err(Error::Unknown(id)) => self.host.settle(id).await,
             known => known,
         }
     }
@@ -142,4 +149,14 @@ impl Owner {
 
 fn has_ended() -> Error {
     Error::Refused("the transaction has ended".into())
+}
+
+async fn await_joins(joins: Vec<JoinHandle<Result<()>>>) -> Result<()> {
+    for join in joins {
+        match join.await.map_err(|error| failure(error.to_string()))? {
+            Err(Error::Refused(why) | Error::Rejected(why)) => return Err(failure(why).into()),
+            joined => joined?,
+        }
+    }
+    Ok(())
 }

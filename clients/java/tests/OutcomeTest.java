@@ -4,6 +4,7 @@ import static org.junit.Assert.assertTrue;
 
 import amalgam.AbortedException;
 import amalgam.Amalgam;
+import amalgam.OutcomeUnknownException;
 import amalgam.Reason;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
@@ -34,6 +35,20 @@ public class OutcomeTest extends Fixture {
     var error = assertThrows(Exception.class, () -> amalgam.transact(work));
     assertEquals(Reason.VETOED, reason(error));
     assertEquals("0 0", Rig.both(cell));
+  }
+
+  @Test
+  public void savedReceiptNamesNoCommitOfOtherCalls() throws Exception {
+    String[] receipts =
+        amalgam.transact(
+            txn -> {
+              txn.call(1, "inventory", "add tea 1".getBytes());
+              String ofFewerCalls = txn.receipt();
+              addToBoth(cell);
+              return new String[] {txn.receipt(), ofFewerCalls};
+            });
+    assertTrue(amalgam.resolve(receipts[0]));
+    assertThrows(OutcomeUnknownException.class, () -> amalgam.resolve(receipts[1]));
   }
 
   @Test

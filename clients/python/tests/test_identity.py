@@ -73,11 +73,7 @@ async def test_a_commit_is_the_owners_only_if_its_receipt_has_committed_too(is_i
         tag, result = (await daemon.hears("call")).tag, txn_pb2.CallResult(reply=b"")
         daemon.tell(returned=local.Returned(tag=tag, result=result, receipt=7))
         await leave_commit_undecided(daemon)
-        for sequence, has_committed in [(1, True), (7, is_its_own)]:
-            asked = await daemon.hears("ask_outcome")
-            assert asked.txn.sequence == sequence
-            outcome = txn_pb2.OUTCOME_COMMITTED if has_committed else txn_pb2.OUTCOME_ABORTED
-            daemon.tell(known=local.Known(tag=asked.tag, outcome=outcome))
+        await answer_outcomes(daemon, [(1, True), (7, is_its_own)])
         assert isinstance(await told.get(), type(None) if is_its_own else OutcomeUnknown)
 
 
@@ -123,3 +119,37 @@ def test_a_reader_that_has_committed_has_had_no_effect(host):
     with host.transaction() as tx:
         tx.call(1, "inventory", "count tea")
     assert not host.resolve(tx.id)
+
+
+async def answer_outcomes(daemon, outcomes):
+    for sequence, has_committed in outcomes:
+        asked = await daemon.hears("ask_outcome")
+        assert asked.txn.sequence == sequence
+        outcome = txn_pb2.OUTCOME_COMMITTED if has_committed else txn_pb2.OUTCOME_ABORTED
+        daemon.tell(known=local.Known(tag=asked.tag, outcome=outcome))
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("has_committed", [True, False])
+async def test_a_reader_that_gets_no_answer_finds_its_commit_by_its_receipt(has_committed):
+    client, told = owner(lambda tx: tx.call(1, "stock", "get"))
+    async with daemon_for(client) as daemon:
+        await begin(daemon)
+        tag, result = (await daemon.hears("call")).tag, txn_pb2.CallResult(reply=b"")
+        daemon.tell(returned=local.Returned(tag=tag, result=result, receipt=7))
+        await leave_commit_undecided(daemon)
+        await answer_outcomes(daemon, [(1, False), (7, has_committed)])
+        assert isinstance(await told.get(), type(None) if has_committed else Failure)
+
+
+@pytest.mark.anyio
+async def test_a_saved_receipt_names_no_commit_of_other_calls(cluster):
+    async with AsyncHost(cluster.socket(0)) as host, AsyncHost(cluster.socket(2)) as other:
+        async with host.transaction() as tx:
+            await tx.call(1, "inventory", "add tea 1")
+            of_fewer_calls = tx.receipt
+            await tx.call(1, "inventory", "add tea 1")
+            saved = tx.receipt
+        assert await other.resolve(saved)
+        with pytest.raises(OutcomeUnknown):
+            await other.resolve(of_fewer_calls)

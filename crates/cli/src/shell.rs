@@ -166,7 +166,7 @@ impl Shell {
                 let taken = self.host.take_over(token).await;
                 format!("took over {}", self.own(taken).await?)
             }
-            ["outcome", txn] => self.host.outcome(txn.parse()?).await?.word().into(),
+            ["outcome", txn] => self.host.outcome_of_receipt(txn.parse()?).await?.word().into(),
             ["services"] => self.host.status().await?.servers.join(" "),
             ["help"] => HELP.into(),
             _ => bail!(NotACommand),

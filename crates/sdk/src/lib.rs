@@ -51,7 +51,7 @@ pub use self::{
     error::{Error, Result},
     owner::{
         BegunPlan, Committed, DAEMON_WAIT_MAX, Effect, Host, Once, Plan, RETRIES_QUEUED_MAX,
-        Transaction,
+        Receipt, Transaction,
     },
     server::Door,
     token::{DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER},

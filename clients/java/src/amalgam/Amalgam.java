@@ -136,7 +136,7 @@ public final class Amalgam implements AutoCloseable {
   }
 
   /**
-   * Waits up to 30 s for a transaction's outcome. False means that it had no effect.
+   * Waits up to 30 s for the outcome of an id or a receipt. False means that it had no effect.
    *
    * @throws OutcomeUnknownException if it is still unknown
    */

@@ -100,6 +100,16 @@ public final class AmalgamTransaction implements Transaction {
     return provedId(true);
   }
 
+  /**
+   * What an owner that may crash saves before it commits, for {@link Amalgam#resolve}. It names the
+   * transaction and its last call, so take it once all work is done.
+   *
+   * @throws AbortedException if the transaction cannot commit
+   */
+  public String receipt() {
+    return Native.receipt(owner);
+  }
+
   private String provedId(boolean mayWait) {
     synchronized (naming) {
       if (provedId == null) {

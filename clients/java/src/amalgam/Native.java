@@ -95,6 +95,8 @@ final class Native {
 
   static native String prove(long owner, boolean mayWait);
 
+  static native String receipt(long owner);
+
   static native long age(long owner);
 
   /** With a negative host, the daemon finds the service by its name. */

@@ -146,6 +146,11 @@ class Transaction(Caller):
     _caller: AsyncTransaction
 
     @property
+    def receipt(self) -> str:
+        """See `AsyncTransaction.receipt`."""
+        return self._caller.receipt
+
+    @property
     def checkpoints(self) -> int:
         return self._caller.checkpoints
 

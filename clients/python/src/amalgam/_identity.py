@@ -57,7 +57,9 @@ class Receipts:
                 self._by_txn.pop(next(iter(self._by_txn)), None)
             self._by_txn[txn] = receipt
 
-    def of(self, txn: TxnId) -> TxnId | None:
-        """The receipt as an id, under which the daemon answers for it."""
-        receipt = self._by_txn.get(txn)
-        return txn._replace(sequence=receipt) if receipt else None
+    def read(self, saved: TxnId | str) -> tuple[TxnId, TxnId | None]:
+        """The transaction of an id or a receipt, and the id under which its last call is known."""
+        text, plus, call = str(saved).partition("+")
+        txn = TxnId.parse(text)
+        receipt = int(call) if plus else self._by_txn.get(txn)
+        return txn, txn._replace(sequence=receipt) if receipt else None

@@ -260,18 +260,18 @@ class AsyncHost:
 
         True if it took effect, false if it had none, since it aborted or only read. Raises
         `OutcomeUnknown` if patience runs out, the outcome is forgotten, or a restore may have lost
-        the commit. So it does for the transaction's own owner, if its machine was rolled back and
-        other calls than its own have committed under the id.
+        the commit. So it does for the transaction's own owner, or for its `receipt`, if its machine
+        was rolled back and other calls than its own have committed under the id.
         """
         running_loop()
-        txn = TxnId.parse(txn) if isinstance(txn, str) else txn
+        txn, last_call = self._receipts.read(txn)
         if txn.sequence == NEVER_ISSUED:
             return False
         with suppress(TimeoutError, Refused):
             async with asyncio.timeout(self.patience):
                 for pause in pauses():
                     with suppress(Disconnected):
-                        match await self._own_outcome(txn):
+                        match await self._own_outcome(txn, last_call):
                             case txn_pb2.OUTCOME_COMMITTED:
                                 return True
                             case txn_pb2.OUTCOME_ABORTED:
@@ -305,12 +305,12 @@ class AsyncHost:
                 if once:
                     await self._make_room(once, error)
 
-    async def _own_outcome(self, txn: TxnId) -> txn_pb2.Outcome:
-        """If this is the owner, the commit must also be that of its own calls."""
-        outcome, receipt = await self._outcome(txn), self._receipts.of(txn)
-        if outcome != txn_pb2.OUTCOME_COMMITTED or receipt is None:
+    async def _own_outcome(self, txn: TxnId, last_call: TxnId | None) -> txn_pb2.Outcome:
+        """The commit must also be that of the owner's own calls."""
+        outcome = await self._outcome(txn)
+        if outcome != txn_pb2.OUTCOME_COMMITTED or last_call is None:
             return outcome
-        outcome = await self._outcome(receipt)
+        outcome = await self._outcome(last_call)
         # After a rollback some of the calls have taken effect, so they must not be retried either.
         return txn_pb2.OUTCOME_FORGOTTEN if outcome == txn_pb2.OUTCOME_ABORTED else outcome
 

@@ -78,6 +78,15 @@ class AsyncTransaction(AsyncCaller):
                 Bridge(self._link.loop, self._link.process).wait(self._prove_id())
         return self._txn if self._identity.is_proved else self._txn._replace(sequence=NEVER_ISSUED)
 
+    @property
+    def receipt(self) -> str:
+        """What an owner that may crash saves before it commits, for `resolve`.
+
+        Read it once the last call has returned: the outcome is unknown if any other calls commit.
+        """
+        txn, last_call = self.id, self._identity.receipt
+        return f"{txn}+{last_call}" if last_call else str(txn)
+
     def _lacks_proof(self) -> bool:
         """Whether its id is not proved, and still can be."""
         return not (self._identity.is_proved or self._identity.abort or self._abort or self._ending)
@@ -191,11 +200,23 @@ class AsyncTransaction(AsyncCaller):
                 self._ending = abort
                 raise abort
             self._owner._receipts.keep(self._txn, self._identity.receipt)
-            if not await self._owner.resolve(self._txn):
-                self._ending = Failure(f"the host failed while it committed {self._txn}")
+            if not await self._has_committed():
+                self._ending = Failure(
+                    f"the host failed while it committed {self._txn}, which has had no effect"
+                )
                 raise self._ending
         self._identity.is_proved = True
         return notice
+
+    async def _has_committed(self) -> bool:
+        if await self._owner.resolve(self._txn):
+            return True
+        # A reader's commit marks its receipt, and not its id.
+        _, last_call = self._owner._receipts.read(self._txn)
+        try:
+            return last_call is not None and await self._owner.resolve(last_call)
+        except OutcomeUnknown:
+            raise OutcomeUnknown(self._txn) from None
 
     async def _give_up(self, request: local.Commit | local.Checkpoint | local.HandOver) -> Any:
         """Makes the owner's last request. It raises a sure abort, and `None` is no answer."""

@@ -17,8 +17,8 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The transaction's id, such as 3.1.207
-    txn: TxnId,
+    /// The transaction's id, such as 3.1.207, or the receipt that its owner saved, such as 3.1.207+209
+    txn: amalgam::Receipt,
     /// The host of this machine that asks the birth group [default: the first that answers]
     #[arg(long)]
     host: Option<HostId>,
@@ -30,9 +30,18 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<bool> {
-    let answer = ask(&args.daemons, args.host, args.txn)?;
+    let txn = args.txn.txn();
+    let mut answer = ask(&args.daemons, args.host, txn)?;
+    if let Some(call) = args.txn.last_call().filter(|_| answer == words(Outcome::Committed)) {
+        answer = match connect(&args.daemons, args.host)?.outcome(call)? {
+            Outcome::Aborted => {
+                "unknown: other calls than this receipt's have committed under its id"
+            }
+            outcome => words(outcome),
+        };
+    }
     if args.json {
-        text::print_json(&json!({ "txn": args.txn, "outcome": first_word(answer) }))?;
+        text::print_json(&json!({ "txn": txn, "outcome": first_word(answer) }))?;
     } else {
         text::print(answer)?;
     }

@@ -199,3 +199,39 @@ fn what_was_said_to_have_had_no_effect_takes_none_after_a_rollback() {
     stage.commit(owner, txn);
     assert_eq!(decided(&mut stage, txn), Outcome::Aborted);
 }
+
+/// Gives a reader's id and its receipt.
+fn read(stage: &mut Stage, [owner, store, _]: [Process; 3]) -> (TxnId, TxnId) {
+    let txn = stage.begin(owner);
+    stage.offer(store, txn, amalgam_wire::Vote::ReadOnly);
+    stage.send_call(owner, None, txn, store);
+    stage.reply_if_called(store);
+    (txn, receipt(stage, owner, txn))
+}
+
+#[test]
+fn a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit() {
+    let (mut stage, snapshot, [owner, ..], (txn, receipt)) = twins(read);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.set_back(0, snapshot);
+    stage.commit(owner, txn);
+    stage.pass_ms(3000);
+    let is_abort = |it| matches!(it, Notice::Finished(it) if it.outcome() == Outcome::Aborted);
+    assert!(!std::iter::from_fn(|| stage.next(owner)).any(is_abort));
+    assert_eq!(decided(&mut stage, receipt), Outcome::Committed, "its second answer is an abort");
+    assert_eq!(decided(&mut stage, txn), Outcome::Aborted, "a reader has had an effect");
+}
+
+// Known issue: journal/bugs/readers-mark-is-lost.md
+#[test]
+#[should_panic(expected = "stands: readers-mark-is-lost")]
+fn a_readers_mark_outlives_a_power_loss() {
+    let (mut stage, _, [owner, ..], (txn, receipt)) = twins(read);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.lose_power(0..6);
+    stage.pass_ms(3000);
+    assert_eq!(decided(&mut stage, txn), Outcome::Aborted, "a reader has had an effect");
+    assert!(decided(&mut stage, receipt) == Outcome::Committed, "stands: readers-mark-is-lost");
+}

@@ -329,12 +329,15 @@ fn a_guardian_that_restarts_while_another_catches_up_costs_no_term() {
     let txn = stage.work(owner, &[store], Vote::Recoverable);
     stage.crash(1);
     stage.restart_daemon(3);
-    stage.pass_ms(400);
-    stage.step_disks();
+    for _ in 0..2 {
+        stage.pass_ms(200);
+        stage.step_disks();
+    }
     stage.pass_ms(400);
     assert_eq!(stage.counter(0, "guardians_readmitted"), 0, "host 5 has caught up too soon");
     stage.resume_disks();
     stage.pass_ms(100);
+    assert_eq!(stage.counter(0, "terms_ended_for_a_restart"), 0);
     stage.commit(owner, txn);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
 }

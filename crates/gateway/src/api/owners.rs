@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU32, time::Duration};
 
-use amalgam::{Abort, Bytes, Caller, Effect, Error, Host, Reason, Result, Transaction, TxnId};
+use amalgam::{Abort, Bytes, Caller, Effect, Error, Host, Reason, Result, Transaction};
 use axum::{extract::State, http::HeaderMap};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -270,8 +270,8 @@ enum Outcome {
 #[utoipa::path(get, path = "/v1/outcomes/{id}", params(("id" = String, Path)),
     responses((status = OK, body = Known)))]
 async fn outcome(State(gateway): Shared, Segment(id): Segment) -> Response<Known> {
-    let id = id.parse::<TxnId>().map_err(|error| Error::Refused(error.to_string()))?;
-    let outcome = match gateway.host.outcome(id).await? {
+    let id = id.parse::<amalgam::Receipt>().map_err(|error| Error::Refused(error.to_string()))?;
+    let outcome = match gateway.host.outcome_of_receipt(id).await? {
         Effect::Undecided => Outcome::Undecided,
         Effect::TookEffect => Outcome::TookEffect,
         Effect::NoEffect => Outcome::NoEffect,

@@ -73,8 +73,7 @@ impl Work {
         self.call.await?;
         let Some((host, txn)) = self.own else { return Ok(()) };
         match txn.commit().await {
-            Err(Error::Unknown(txn)) if host.resolve(txn).await? => Ok(()),
-            Err(Error::Unknown(_)) => Err(has_aborted()),
+            Err(Error::Unknown(txn)) => host.settle(txn).await,
             known => known,
         }
     }

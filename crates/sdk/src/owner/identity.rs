@@ -4,12 +4,70 @@
 //! it, which only one history of the machine can get. A snapshot from the middle of a transaction leaves the id to
 //! both histories. So each answer also brings a *receipt*, and a commit is the owner's only if it has the latest.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use amalgam_wire::{Abort, Answer, NEVER_ISSUED, Reason, TxnId, local::Notice};
+use amalgam_wire::{Abort, Answer, NEVER_ISSUED, ParseIdError, Reason, TxnId, local::Notice};
 
 /// So many commits without an answer are remembered.
 const RECEIPTS_MAX: usize = 1 << 16;
+
+/// Names a transaction and its owner's last call, as in `3.1.207+209`. An owner that may crash saves this.
+/// A bare id parses too, and names no call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    txn: TxnId,
+    last_call: Option<u64>,
+}
+
+impl Receipt {
+    pub(crate) fn new(txn: TxnId, last_call: Option<u64>) -> Self {
+        Self { txn, last_call }
+    }
+
+    /// The transaction.
+    pub fn txn(self) -> TxnId {
+        self.txn
+    }
+
+    /// The id under which daemons answer for the last call.
+    pub fn last_call(self) -> Option<TxnId> {
+        self.last_call.map(|sequence| TxnId { sequence, ..self.txn })
+    }
+}
+
+impl crate::Caller {
+    /// What an owner that may crash saves before it commits, for [`crate::Host::resolve_receipt`]. Take it once the
+    /// last call has returned: the outcome is unknown if any other calls commit.
+    pub async fn receipt(&self) -> crate::Result<Receipt> {
+        Ok(Receipt::new(self.proved_id().await?, self.identity(|it| it.receipt)))
+    }
+}
+
+impl From<TxnId> for Receipt {
+    fn from(txn: TxnId) -> Self {
+        Self::new(txn, None)
+    }
+}
+
+impl fmt::Display for Receipt {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self.last_call {
+            Some(call) => write!(out, "{}+{call}", self.txn),
+            None => write!(out, "{}", self.txn),
+        }
+    }
+}
+
+impl FromStr for Receipt {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIdError> {
+        let Some((txn, call)) = text.split_once('+') else {
+            return text.parse::<TxnId>().map(Self::from);
+        };
+        Ok(Self::new(txn.parse()?, Some(call.parse().map_err(|_| ParseIdError)?)))
+    }
+}
 
 /// What the answers to one owner's calls have shown.
 #[derive(Clone, Default)]
@@ -62,8 +120,7 @@ impl Receipts {
         self.0.insert(txn, receipt);
     }
 
-    /// The receipt as an id, under which the daemon answers for it.
-    pub fn of(&self, txn: TxnId) -> Option<TxnId> {
-        self.0.get(&txn).map(|&sequence| TxnId { sequence, ..txn })
+    pub fn of(&self, txn: TxnId) -> Receipt {
+        Receipt::new(txn, self.0.get(&txn).copied())
     }
 }

@@ -4,6 +4,7 @@ mod deadline;
 mod effect;
 pub(crate) mod identity;
 mod once;
+mod outcomes;
 mod plan;
 mod transaction;
 
@@ -15,8 +16,8 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, HostId, NEVER_BEGUN, Outcome, Reason, TxnId,
-    local::{self, AskOutcome, AskStatus, Begin, Notice, Status, Welcome},
+    Abort, HostId, NEVER_BEGUN, Reason,
+    local::{self, AskStatus, Begin, Notice, Status, Welcome},
 };
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -27,6 +28,7 @@ pub(crate) use self::deadline::Deadline;
 use self::identity::Receipts;
 pub use self::{
     effect::Effect,
+    identity::Receipt,
     once::Once,
     plan::{BegunPlan, Committed, Plan},
     transaction::Transaction,
@@ -254,8 +256,7 @@ impl Host {
             worked => worked?,
         };
         match txn.commit().await {
-            Err(Error::Unknown(id)) if self.resolve(id).await? => Ok(value),
-            Err(Error::Unknown(id)) => Err(transaction::lost_in_commit(id)),
+            Err(Error::Unknown(id)) => self.settle(id).await.map(|()| value),
             known => known.map(|()| value),
         }
     }
@@ -330,65 +331,6 @@ impl Host {
         let timeout_ms = self.timeout_ms();
         let take_over = async { Transaction::take_over(self, token.into(), timeout_ms).await };
         Deadline::after(timeout_ms).bound(take_over).await
-    }
-
-    /// What is known now of a transaction that was born on any host. It is [`Effect::Forgotten`] also if
-    /// a restore, a rescue or the last resort may have lost its commit.
-    pub async fn outcome(&self, txn: TxnId) -> Result<Effect> {
-        answered(self.ask_effect(txn)).await
-    }
-
-    /// If this is the owner, the commit must also be that of its own calls.
-    async fn ask_effect(&self, txn: TxnId) -> Result<Effect> {
-        let effect = self.ask_outcome(txn, Outcome::Forgotten).await?.into();
-        let receipt = lock(&self.connection.receipts).of(txn);
-        let Some(receipt) = receipt.filter(|_| effect == Effect::TookEffect) else {
-            return Ok(effect);
-        };
-        Ok(match self.ask_outcome(receipt, Outcome::Forgotten).await?.into() {
-            // The machine was rolled back. Some of the calls have taken effect, so they must not be retried either.
-            Effect::NoEffect => Effect::Forgotten,
-            effect => effect,
-        })
-    }
-
-    /// Like [`Self::outcome`], for a server that must finish its part as the others did. They treat a commit
-    /// that was lost as an abort.
-    pub async fn verdict(&self, txn: TxnId) -> Result<Outcome> {
-        answered(self.ask_outcome(txn, Outcome::Aborted)).await
-    }
-
-    async fn ask_outcome(&self, txn: TxnId, if_lost: Outcome) -> Result<Outcome> {
-        let link = self.link().await?;
-        match link.ask(|tag| AskOutcome { tag, txn }).await? {
-            Notice::Known(known) => Ok(match known.outcome() {
-                Outcome::Aborted if known.may_be_lost() || link.is_from_former_cluster(txn) => {
-                    if_lost
-                }
-                outcome => outcome,
-            }),
-            other => Err(unexpected(other)),
-        }
-    }
-
-    /// Waits for a transaction's outcome, through restarts of the daemon: true if it took effect,
-    /// false if it had none, since it aborted or only read. The error is [`Error::Unknown`] if
-    /// patience runs out or the outcome is forgotten. It is that too for the transaction's own owner,
-    /// if its machine was rolled back and other calls than its own have committed under the id.
-    pub async fn resolve(&self, txn: TxnId) -> Result<bool> {
-        let decided = async {
-            let mut backoff = Backoff::new();
-            loop {
-                match self.ask_effect(txn).await {
-                    Ok(Effect::TookEffect) => return Some(true),
-                    Ok(Effect::NoEffect) => return Some(false),
-                    Ok(Effect::Undecided) | Err(Error::Disconnected(_)) => backoff.pause().await,
-                    Ok(Effect::Forgotten) | Err(_) => return None,
-                }
-            }
-        };
-        let decided = timeout(self.patience, decided).await;
-        decided.ok().flatten().ok_or(Error::Unknown(txn))
     }
 
     /// How the host is doing.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, Outcome, Reason, TxnId,
+    Abort, Outcome, Reason,
     local::{Begin, Begun, Cancel, Checkpoint, Commit, HandOver, Notice, Request, TakeOver},
 };
 
@@ -194,9 +194,4 @@ impl Drop for Transaction {
             self.link.send_now(Cancel { txn: self.unproved_id() });
         }
     }
-}
-
-/// The error for an unknown outcome that turned out not to be a commit.
-pub(super) fn lost_in_commit(txn: TxnId) -> Error {
-    Abort::new(Reason::Failure, format!("the host failed while it committed {txn}")).into()
 }

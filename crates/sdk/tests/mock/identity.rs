@@ -88,11 +88,54 @@ async fn an_owner_takes_a_commit_for_its_own_only_if_its_receipt_has_committed_t
         let tag = hears!(daemon, Confirm).tag;
         daemon.tell(reply(tag, Some(7))).await;
         leave_commit_undecided(&mut daemon).await;
-        for (txn, outcome) in [(id(1), Outcome::Committed), (id(7), of_receipt)] {
-            let asked = hears!(daemon, AskOutcome);
-            assert_eq!(asked.txn, txn);
-            daemon.tell(Known { tag: asked.tag, outcome: outcome.into(), may_be_lost: None }).await;
-        }
+        answer_outcomes(&mut daemon, [(id(1), Outcome::Committed), (id(7), of_receipt)]).await;
+        assert_eq!(told.await.unwrap(), expected);
+    }
+}
+
+async fn answer_outcomes(daemon: &mut Daemon, outcomes: [(amalgam::TxnId, Outcome); 2]) {
+    for (txn, outcome) in outcomes {
+        let asked = hears!(daemon, AskOutcome);
+        assert_eq!(asked.txn, txn);
+        daemon.tell(Known { tag: asked.tag, outcome: outcome.into(), may_be_lost: None }).await;
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_gets_no_answer_finds_its_commit_by_its_receipt() {
+    for (of_receipt, expected) in
+        [(Outcome::Committed, Ok(())), (Outcome::Aborted, Err(Some(Reason::Failure)))]
+    {
+        let work = async |host: Host, txn: Transaction| {
+            txn.confirm().await.unwrap();
+            assert_eq!(txn.commit().await, Err(Error::Unknown(id(1))));
+            host.settle(id(1)).await.map_err(|it| it.reason())
+        };
+        let (mut daemon, told) = owner(work).await;
+        let tag = hears!(daemon, Confirm).tag;
+        daemon.tell(reply(tag, Some(7))).await;
+        leave_commit_undecided(&mut daemon).await;
+        answer_outcomes(&mut daemon, [(id(1), Outcome::Aborted), (id(7), of_receipt)]).await;
+        assert_eq!(told.await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_saved_receipt_names_no_commit_of_other_calls() {
+    for (of_receipt, expected) in
+        [(Outcome::Committed, Ok(true)), (Outcome::Aborted, Err(Error::Unknown(id(1))))]
+    {
+        let work = async |host: Host, txn: Transaction| {
+            let saved = txn.receipt().await.unwrap().to_string();
+            assert_eq!(saved, format!("{}+7", id(1)));
+            let resolved = host.resolve_receipt(saved.parse().unwrap()).await;
+            drop(txn);
+            resolved
+        };
+        let (mut daemon, told) = owner(work).await;
+        let tag = hears!(daemon, Confirm).tag;
+        daemon.tell(reply(tag, Some(7))).await;
+        answer_outcomes(&mut daemon, [(id(1), Outcome::Committed), (id(7), of_receipt)]).await;
         assert_eq!(told.await.unwrap(), expected);
     }
 }

@@ -8,8 +8,11 @@
 //! commit different calls. So each of an owner's calls draws one more number from the sequence of ids, and its reply
 //! shows that number. The decision marks the latest one as committed, beside the id. An owner whose id has committed
 //! but whose receipt has not knows that the commit is the other history's.
+//!
+//! **A reader** marks its receipt alone. Its id has had no effect, but an owner that is rolled back and asks to commit
+//! again finds that it has committed.
 
-use amalgam_wire::local::Begun;
+use amalgam_wire::{TxnId, local::Begun, record::Decided};
 
 use super::{Coordinator, owner::Owner};
 use crate::context::TxnContext;
@@ -35,6 +38,14 @@ impl Coordinator {
     /// history can commit with it.
     pub fn set_receipt(&mut self, receipt: u64) {
         self.receipt = Some(receipt);
+    }
+
+    /// The proof of its end covers this record.
+    pub(super) fn log_reader(&self, cx: &mut TxnContext) {
+        let is_needed = !cx.config.placement.waives_proofs() && !planted!("reader-is-unmarked");
+        if let Some(sequence) = self.receipt.filter(|_| is_needed) {
+            cx.log.append(Decided { txn: TxnId { sequence, ..self.txn }, ..Decided::default() });
+        }
     }
 
     pub fn receipt(&self) -> Option<u64> {

@@ -9,7 +9,7 @@
 //! read has nothing to force, so its end need only be proved. Either way no lock goes before that.
 //!
 //! The log names only the commits that take effect, and all of those are forced. So to whoever asks later, a reader
-//! is the same as an abort, and no loss of power can change that answer.
+//! is the same as an abort, and no loss of power can change that answer. Only its owner can [tell](identity) them apart.
 //!
 //! A coordinator sends nothing to servers or to other hosts. It says what has been decided, and its branch acts on that.
 
@@ -151,6 +151,8 @@ impl Coordinator {
         if takes_effect || planted!("reader-is-logged") {
             let receipt = self.receipt.filter(|_| !planted!("receipt-unlogged"));
             cx.log.append(Decided { txn, parts: ballots.take_parts(txn), receipt });
+        } else {
+            self.log_reader(cx);
         }
         let decision = if takes_effect {
             Decision::Logged(proofs.force(cx, txn))
