@@ -42,7 +42,7 @@ public class OutcomeTest extends Fixture {
     String[] receipts =
         amalgam.transact(
             txn -> {
-              txn.call(1, "inventory", "add tea 1".getBytes());
+              txn.call(1, "inventory", "add " + cell + " 1");
               String ofFewerCalls = txn.receipt();
               addToBoth(cell);
               return new String[] {txn.receipt(), ofFewerCalls};

@@ -1,4 +1,4 @@
-//! Fresh seeds that fail. A change in the order of messages may hide a seed's bug, and then it needs a story.
+//! Fresh seeds that once failed. A change in the order of messages may hide a seed's bug, so each also has a story.
 
 #[track_caller]
 fn passes(seed: u64) {
@@ -17,9 +17,7 @@ fn a_host_that_was_cut_off_calls_a_sound_one_again() {
     passes(amalgam_sim::PLANS | 931016331);
 }
 
-// Known issue: journal/bugs/fresh-seed-never-rests.md
 #[test]
-#[should_panic(expected = "holds a force or a scan")]
 fn a_fleet_comes_to_rest_after_many_moves_of_a_service() {
     passes(amalgam_sim::DEFAULTS | amalgam_sim::FAILOVER | 931015750);
 }

@@ -416,6 +416,7 @@ fn is_part_of_a_commit(record: &Record) -> bool {
             | Record::Ended(Ended { committed: true, .. })
             | Record::Released(_)
             | Record::Prepared(_)
+            | Record::Decided(_)
             | Record::Pledge(_)
             | Record::News(_)
     )

@@ -155,12 +155,11 @@ impl Group {
         answering.count() + 1 >= self.quorums.commit
     }
 
-    /// The last entry that a quorum has without the seats that are masked. A lazy guardian may keep it far behind.
+    /// A number that grows as the seats that are not masked get closer to committing the next entry.
     pub fn reached_unmasked(&self) -> u64 {
         let unmasked = (0..self.seats()).filter(|&seat| !self.is_masked(seat));
-        let mut reached = Vec::from_iter(unmasked.map(|seat| self.node.matched(seat)));
-        reached.sort_unstable();
-        reached.into_iter().nth_back(self.quorums.commit - 1).unwrap_or(0)
+        let reached = unmasked.map(|seat| self.node.matched(seat).min(self.node.committed() + 1));
+        reached.fold(0, u64::saturating_add)
     }
 
     /// Whether the next entry would be committed if the masked seats had it too, and counted.
