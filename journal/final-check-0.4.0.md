@@ -56,7 +56,7 @@ Two still show their bug, since they do what the changelog says to stop: Django'
 Seven others failed on `fdd6a935` at a load of over 100, by time or by a failed try, and pass on the final build.
 
 ## The seeds
-Twelve mixes played 100,500 fresh seeds from 931000000 on, in the same build. Six failed: five with [a needless abort](bugs/fresh-seeds-abort-needlessly.md), and one that [did not come to rest](bugs/fresh-seed-never-rests.md). None showed a loss or a wrong value.
+Twelve mixes played 100,500 fresh seeds from 931000000 on, in the same build. Six failed: five with [a needless abort](bugs/fresh-seeds-abort-needlessly.md), and one that [did not come to rest](bugs/quota-met-in-a-rush.md). None showed a loss or a wrong value.
 
 ## From a fresh clone
 On 32 idle cores with the packages installed, `scripts/test` passed on `8aaed2a6` in 20 minutes. The demo's build took 89 s and 17 core-minutes, and the demo passed in 13 s.

@@ -14,8 +14,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A fleet of hundreds can jam under full load when many hosts fail or starve at once](deaths-still-swamp-a-wide-fleet.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
-|  | [After faults and many moves of a service, a host can still hold a force or a scan 14 s later](fresh-seed-never-rests.md) | open |
-|  | [A transaction can abort as `failure` after its guardians have restarted in turn, or just after a cut has healed](fresh-seeds-abort-needlessly.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
 |  | [A log that has met its disk's limit keeps more files at rest than one that never has](idle-log-keeps-the-spares-of-a-shortage.md) | open |
@@ -39,14 +37,14 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
 |  | [A PostgreSQL statement that locks a whole table waits until maintenance of that table has ended](postgres-maintenance-holds-up-a-scan.md) | open |
 |  | [The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`](postgres-orm-read-after-commit-is-refused.md) | open |
+|  | [A PostgreSQL aggregate or join can count a row that a session which bypasses the adapter adds and removes while that statement runs](postgres-outside-row-comes-and-goes.md) | open |
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
-|  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | open |
 |  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
+|  | [A rolled-back reader can still hear `committed` and then `failure`, if its group also loses power within a second, or it is a plan](readers-mark-is-lost.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
-|  | [An owner that only read can hear `committed`, and then `failure` after its machine is rolled back](rolled-back-reader-hears-two-answers.md) | open |
 |  | [A host with a slow link holds its owners back if no other host calls it](slow-link-needs-callers.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
@@ -73,7 +71,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | bound |
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | bound |
 |  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | bound |
-|  | [Through the PostgreSQL proxy, an undeclared setting that only hidden SQL sets and reads ends with its transaction](postgres-hidden-setting-is-not-declared.md) | bound |
+|  | [Through the PostgreSQL proxy, an undeclared setting of hidden SQL ends with its transaction if you have said that all are declared](postgres-hidden-setting-is-not-declared.md) | bound |
 |  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | bound |
 |  | [Reads that you choose to leave unlocked, in PostgreSQL or Java, can see half of a transaction](postgres-unlocked-read-sees-half-a-commit.md) | bound |
 |  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | bound |
@@ -111,6 +109,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](added-host-opened-on-a-word.md) | fixed |
 |  | [No backup could be taken between `fleet add` and the first start](added-host-stops-all-backups.md) | fixed |
 |  | [`amalgam store` is vetoed by a store whose list of callers lacks the admin](admin-cannot-read-a-store-that-lists-its-callers.md) | fixed |
+|  | [`amalgam store` refused an admin who was not also a client](admin-cannot-read-a-store.md) | fixed |
 | W13 | [`fleet show` said "All is well" beside a hung disk or a cut, and `status` called stalled groups sound](all-is-well-beside-a-hung-disk.md) | fixed |
 |  | [`fleet show` said that all was well while outcomes piled up](all-is-well-beside-an-unsettled-host.md) | fixed |
 |  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](any-fault-excused-any-failure.md) | fixed |
@@ -138,6 +137,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [While a fleet is half upgraded, a call that comes back to its own server is taken for a parallel one, and vetoed](callback-through-an-old-host-is-vetoed.md) | fixed |
 |  | [An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed](callee-without-middleware-keeps-its-work.md) | fixed |
 |  | [An HTTP service without the middleware that works and then answers 500 does that work on every retry](callee-without-middleware-repeats-its-work.md) | fixed |
+|  | [A callee that does not join does its work for the handshake, and keeps it](callee-works-for-the-handshake.md) | fixed |
 |  | [Parallel calls of one transaction that pass a daemon of 0.2.0 can each read what the other then writes](calls-through-an-old-daemon-are-not-ordered.md) | fixed |
 |  | [A veto is reported as `failure` if a confirmation is under way](cancelled-confirmation-hid-a-veto.md) | fixed |
 |  | [If middleware outside `Join` cancels a request, its `def` endpoint outlives the abort, and overwrites a later commit](cancelled-def-endpoint-writes-after-its-abort.md) | fixed |
@@ -180,6 +180,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`service move --accept-data-loss` left its consent in the map although nothing was lost](consent-outlives-a-move.md) | fixed |
 |  | [A rolled-back host agreed to forget a commit that it had yet to collect](consent-to-forget-outlived-its-term.md) | fixed |
 |  | [`amalgam-container install` took half an archive for a host](container-installs-half-a-host.md) | fixed |
+|  | [`fleet replace` dropped a list of callers if the operator's directory had been copied](copied-directory-outranks-the-guardians.md) | fixed |
 |  | [A transaction could read half of another from hosts that were restored from copies of different times](copies-of-different-times-serve-halves.md) | fixed |
 |  | [Copies of a host that met at the gate kept all disks of its groups busy](copies-outbid-each-other-without-pause.md) | fixed |
 |  | [A backup that was copied as the manual said was refused](copy-by-the-manual-is-no-backup.md) | fixed |
@@ -190,8 +191,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | fixed |
 |  | [Hosts with many long waits all pinged in the same moment, and so kept their slow starts low](crowds-were-pinged-in-step.md) | fixed |
 |  | [Through the PostgreSQL proxy, a driver's cursor outlives `ROLLBACK TO` its savepoint, and gives rows that were rolled back.](cursor-outlives-its-savepoint.md) | fixed |
+|  | [A cut dropped the list of callers of a host that was down, so its restored service was open to all](cut-drops-a-down-hosts-list.md) | fixed |
 |  | [A cut that was dated in the future stopped all pruning](cut-from-the-future-stops-pruning.md) | fixed |
 |  | [A connection that breaks during a gRPC request to a Rust service vetoes the transaction, so `transact` does not retry.](cut-grpc-upload-becomes-a-veto.md) | fixed |
+|  | [A cut gave a host that was down the config of the last command, and not the one that it ran with](cut-has-a-down-hosts-old-rights.md) | fixed |
 |  | [A cut held an access policy that had been revoked](cut-holds-an-outdated-access-policy.md) | fixed |
 |  | [After a reboot, nested calls fail for as long as the link between their birth host and their last host is cut](cut-link-after-a-reboot-fails-nested-calls.md) | fixed |
 |  | [A dropped removal took effect through one host that was cut off, and a named service vanished with its data](cut-off-host-lets-a-dropped-removal-in.md) | fixed |
@@ -223,8 +226,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java pool's cycle is not broken if one member waits while PostgreSQL describes its statement, as it does whenever Spring's JdbcTemplate gets a null argument.](described-statement-hides-a-cycle.md) | fixed |
 |  | [A server's force waited for room that only its own checkpoint could free](diary-waited-for-its-own-garbage.md) | fixed |
 |  | [`fleet discard --on` panicked for a host that does not exist](discard-on-an-unknown-host-panics.md) | fixed |
+|  | [Django's cache keeps a page that shows an aborted write](django-cache-keeps-an-aborted-page.md) | fixed |
 |  | [Django runs its `on_commit` hooks for joined work that then aborts](django-commit-hook-runs-for-an-abort.md) | fixed |
 |  | [Django's `on_commit` hooks are dropped without a word if their transaction commits and has only read](django-drops-a-readers-hooks.md) | fixed |
+|  | [With `ATOMIC_REQUESTS`, a transaction commits without the work that Django has rolled back](django-rolls-joined-work-back-in-silence.md) | fixed |
 |  | [Without the middleware, a `@joined` Django view does its work for the handshake, and keeps it](django-view-works-for-the-handshake.md) | fixed |
 | H15 | [Removing the dead host that a group waited for was refused, because the group waited](documented-cure-was-refused.md) | fixed |
 |  | [Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host](doubted-user-hid-its-honest-servers.md) | fixed |
@@ -250,6 +255,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that guarded hundreds of groups could clean its log for ever](endless-cleaning.md) | fixed |
 |  | [A Python HTTP endpoint's work in `asyncio.to_thread` outlives its abort, and overwrites a later commit](endpoints-thread-writes-after-its-abort.md) | fixed |
 |  | [A disk is old unnoticed if its last writes before a crash read as zeros, and their mirror cannot be read](erased-force-beside-an-unreadable-mirror.md) | fixed |
+|  | [A failed `joined` block passes for a 200 if the response carries its error](error-extension-skips-the-check-of-the-block.md) | fixed |
 |  | [A disk or a service manager that hangs could freeze a whole daemon](event-loop-waits-for-files.md) | fixed |
 |  | [Events come out of order after a power loss or a takeover](events-out-of-order-after-a-power-loss.md) | fixed |
 |  | [Events that were published under one exclusive lock are delivered out of order if that lock is in another host's store](events-under-another-stores-lock-are-swapped.md) | fixed |
@@ -287,9 +293,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a failover, the former host confirmed forces of records that the service never got](former-host-confirms-a-lost-force.md) | fixed |
 |  | [A handler on a host that has not heard of its service's failover can read old values](former-host-shows-a-handler-old-values.md) | fixed |
 |  | [A former primary that restarts takes the PostgreSQL service off its sound successor, and the service advises giving commits up.](former-primary-shuts-out-its-successor.md) | fixed |
+|  | [The service's user on a former standby could read the live store](former-standbys-user-reads-the-store.md) | fixed |
 |  | [A newly named service that has never opened can stay closed if a standby is listed ahead of its first host](founder-and-standby-refuse-each-other.md) | fixed |
 |  | [The group of an added host never opens if its guardians heard the founder too early](founder-is-asked-only-once.md) | fixed |
 | S8 | [A request took 700 MiB to decode before anybody had judged it](frames-decoded-first.md) | fixed |
+|  | [A transaction could abort as `failure` after its guardians had restarted in turn, or just after a cut had healed](fresh-seeds-abort-needlessly.md) | fixed |
 |  | [At a key with a steady crowd, the oldest in line could wait five times as long as is fair](fresh-work-passed-a-line-for-ever.md) | fixed |
 | G6 | [A replaced host whose clock had stood still answered from before an acknowledged commit](frozen-clock.md) | fixed |
 |  | [A daemon exited when its log was on a full btrfs](full-copy-on-write-disk.md) | fixed |
@@ -342,6 +350,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An entry that had been given up could stand in for its rotten replacement](hole-revived-a-dropped-entry.md) | fixed |
 |  | [One rotten frame could cost a replica many records that were intact](hole-took-intact-records.md) | fixed |
 |  | [A host that was back from an outage could be called overloaded](host-that-is-back-passes-for-overloaded.md) | fixed |
+|  | [A host that was down during `fleet refound` opened a service with its superseded copy](host-that-missed-the-last-resort-opens-an-old-copy.md) | fixed |
 |  | [After a pause, hot keys at their limit jammed for seconds in about one run of ten](hot-keys-jam-after-a-pause.md) | fixed |
 |  | [A change to the fleet froze a host whose disk hung](hung-disk-and-a-fleet-change-freeze-a-host.md) | fixed |
 | H2 | [One hung disk left transactions undecided for as long as it hung](hung-disk.md) | fixed |
@@ -367,6 +376,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If `pg_restore --jobs` is interrupted, the service takes the half-loaded database for whole, and serves empty tables.](interrupted-parallel-restore-is-served.md) | fixed |
 |  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | fixed |
 |  | [If `rotate --authority` dies together with its arbiter, the next command leaves the operator locked out of the whole fleet](interrupted-rotation-locks-the-operator-out.md) | fixed |
+|  | [An interrupted `fleet set` could undo a later one](interrupted-word-undoes-a-later-one.md) | fixed |
 | S5 | [A client could abort others' transactions, or keep their cycles standing, with invented waits](invented-waits.md) | fixed |
 |  | [A Java program that goes back to the earlier jar and is upgraded again is refused its sound database](jar-rollback-makes-the-pool-refuse.md) | fixed |
 |  | [A Java transaction that has lost a lock is shown half of another's commit, even after `confirm`](java-aborted-transaction-sees-a-mix.md) | fixed |
@@ -514,6 +524,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A service's list could lose the host with its data](list-loses-its-serving-host.md) | fixed |
 |  | [`service list` showed a host without a majority as serving](list-shows-a-closed-host-as-serving.md) | fixed |
 |  | [The PostgreSQL proxy vetoes a joined request that says `SET LOCAL`, if a function that it calls could have made that setting for the session.](local-setting-fails-a-joined-commit.md) | fixed |
+|  | [`log dump` of a sound log failed now and then while its daemon wrote](log-dump-fails-beside-a-busy-daemon.md) | fixed |
 | L5 | [A log that stopped on a full disk, or just after a seal, did not outlive the loss of its last page or file](log-ends-without-a-mirror.md) | fixed |
 |  | [`log verify --socket` checked another log](log-verify-ignores-its-socket.md) | fixed |
 |  | [If most hosts of a group set damaged logs aside at once, the group waits until files are mended by hand](logs-set-aside-together-wait.md) | fixed |
@@ -528,10 +539,12 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a restore, a rescue or the last resort, `outcome` called lost commits aborted](lost-commit-is-called-aborted.md) | fixed |
 | L6 | [A lost last page took many commits with it in silence, even after a clean stop](lost-last-page.md) | fixed |
 |  | [A healthy peer was taken for down, because a ping that its link had lost was not repeated](lost-ping-was-not-repeated-in-a-lull.md) | fixed |
+|  | [A service that waited for consent opened empty in a restored or rescued cluster](lost-service-opens-empty-after-a-restore.md) | fixed |
 |  | [With one replica, a lost standby closed the service for ever](lost-standby-locks-out-a-single-replica.md) | fixed |
 |  | [A host that was added again after a restore repeated its old ids](lost-transaction-is-called-committed.md) | fixed |
 | H20 | [A wake-up of the Rust SDK's connection could be lost](lost-wake-up.md) | fixed |
 |  | [Lowering `log_mib` below the size of a store closed it at each write](lowered-limit-closes-a-store-at-each-write.md) | fixed |
+|  | [A step of the installation ran a program that the Debian package lacks](manual-needs-a-program-that-the-package-lacks.md) | fixed |
 |  | [The manual's examples of `restore` and `rescue` failed for a cluster with six replicas](manuals-restore-fails-with-six-replicas.md) | fixed |
 | S5 | [Many servers of one user could keep a cycle of their callers standing](many-liars-can-shield-a-cycle.md) | fixed |
 | S6 | [A local user who could write the map's files could become the cluster's authority](map-open-to-others.md) | fixed |
@@ -545,8 +558,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host with `machines_are_never_set_back` aborted calls of hosts without it](mixed-settings-aborted-overtaken-calls.md) | fixed |
 |  | [A planned move stopped a service that could not move](move-stops-a-service-that-cannot-move.md) | fixed |
 |  | [`service move` to a host that was no standby never returned](move-to-a-new-host-never-returns.md) | fixed |
+|  | [A planned move to a host that once had a last resort closed a sound service](move-to-a-refounded-host-closes-the-service.md) | fixed |
 | H15 | [A move that could not end was never given up](moves-that-cannot-end.md) | fixed |
 |  | [A host with a DNS name did not listen on IPv6 where `bindv6only` was set](named-hosts-are-deaf-on-ipv6.md) | fixed |
+|  | [A named service that was gone for good failed `status` for ever, and the advised command was refused](named-service-cannot-be-retired.md) | fixed |
 |  | [The relay deletes events that a work queue on another NATS server has lost](nats-cluster-loses-events.md) | fixed |
 |  | [A service that had outgrown its disk refused all writes, and did not fail over](nearly-full-disk-never-fails-over.md) | fixed |
 |  | [In a half upgraded fleet, a store's call back to itself through a host of 0.2.0 waits a second, and is vetoed](nested-call-through-an-old-host-is-vetoed.md) | fixed |
@@ -588,6 +603,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [While one host's disk hangs, no backup of the cluster can be taken](one-hung-disk-stops-all-backups.md) | fixed |
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](one-lost-record-stopped-all-fetching.md) | fixed |
+|  | [Unlike users with one number on two machines shared idempotency keys and entries of lists](one-number-is-taken-for-one-user.md) | fixed |
 |  | [A one-phase server heard that a transaction had aborted, although its owner had heard that it committed](one-phase-server-hears-aborted-for-a-commit.md) | fixed |
 | L12 | [With one replica, removing or losing a birth host closed other hosts' stores for ever](one-replica-removal.md) | fixed |
 |  | [One restart on a new binary stranded a host](one-restart-after-upgrade.md) | fixed |
@@ -602,6 +618,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A guardian that a dead copy of its host had outbid stayed out in spite of the operator's word and the site's setting](outbid-guardian-ignores-the-word.md) | fixed |
 |  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | fixed |
 | W14 | [Outcomes were forgotten early when a host came back with another clock](outcomes-forgotten-early.md) | fixed |
+|  | [Middleware outside `Join` turns a rejection into a success, and half of a transaction commits](outer-middleware-changes-a-calls-ending.md) | fixed |
 | H21 | [A log that was mostly garbage was read whole before its host voted](overgrown-log-delays-a-vote.md) | fixed |
 |  | [A call that appends to a key between its read and its `put` can overwrite a parallel call's update](own-append-hides-an-outdated-read.md) | fixed |
 |  | [A config with its own `metrics` address failed its pod's probes](own-metrics-port-fails-the-probes.md) | fixed |
@@ -610,6 +627,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Python owner beside its own task, and greenlets, are vetoed even under `transact`](owner-and-child-are-vetoed-for-good.md) | fixed |
 |  | [After a VM rollback and a power loss, an owner can be told that its calls committed when others did](owner-is-told-of-another-historys-calls.md) | fixed |
 |  | [A handler's pool job could outlive its abort if an owner began later in the same Python process](owners-hook-hides-a-handlers-job.md) | fixed |
+|  | [A FastAPI dependency that follows the manual sends 200 before its commit](owning-dependency-answers-before-its-commit.md) | fixed |
 |  | [The udev rule waited for a reboot, and probes failed with only IPv6](package-and-container-miss-devices.md) | fixed |
 |  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write.](parallel-calls-lose-an-unlocked-functions-update.md) | fixed |
 |  | [Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object.](parallel-calls-lose-an-unnoticed-update.md) | fixed |
@@ -644,11 +662,13 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A read by a row's address took no lock if its statement also inserted there](postgres-address-beside-an-insert.md) | fixed |
 |  | [A read by address beside an insert took no lock if it was escaped, or run by text search](postgres-address-by-another-spelling.md) | fixed |
 |  | [A service served a database that had commits which its restored cluster had lost](postgres-ahead-of-its-log.md) | fixed |
+|  | [A read with `= ANY(ARRAY[$1])` locked one key, although the parameter was a list](postgres-array-in-an-array.md) | fixed |
 |  | [A driver's pool waited for a connection to reset its own, while all were held by requests that waited for it](postgres-asyncpg-pool-jams-the-proxy.md) | fixed |
 |  | [A statement with a backslash in a key locked its table](postgres-backslash-locks-the-table.md) | fixed |
 |  | [One large `INSERT` took gigabytes of memory, and stopped the proxy for seconds](postgres-bulk-insert-freezes-the-proxy.md) | fixed |
 |  | [A transaction that reads PostgreSQL's catalog or a sequence can see both sides of another's commit](postgres-catalog-is-not-locked.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](postgres-caught-insert.md) | fixed |
+|  | [Outside a join, a function that caught all errors swallowed the refusal of its write](postgres-caught-refusal-drops-a-write.md) | fixed |
 |  | [The service exited if it started while its database allowed no connections](postgres-closed-database-ends-the-service.md) | fixed |
 |  | [A commit that was finished at a former primary was missed at its successor](postgres-commit-finished-at-a-former-primary.md) | fixed |
 |  | [A commit just after `pg_restore --clean` hid the loss of earlier commits for good](postgres-commit-hides-a-restore-in-place.md) | fixed |
@@ -683,6 +703,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | W8 | [A dropped statement aborted nothing](postgres-dropped-statement.md) | fixed |
 |  | [After a dump was loaded, the first service of a database passed for its last](postgres-dump-hides-the-last-service.md) | fixed |
 |  | [An owner whose session PostgreSQL had ended was shown a mix](postgres-ended-session-shows-a-mix.md) | fixed |
+|  | [A name written `U&"..."` hid a function, so one transaction saw two versions of it](postgres-escaped-name-hides-a-function.md) | fixed |
 | L9 | [After a failover to a synchronous standby, the janitor rolled back an acknowledged commit](postgres-failover-loses-a-commit.md) | fixed |
 |  | [Overlapping calls lost an update of a PostgreSQL row that a write had read `FOR UPDATE` through a view](postgres-for-update-through-a-view-is-no-read.md) | fixed |
 | W11 | [A write to a foreign table stayed after an abort](postgres-foreign-table.md) | fixed |
@@ -703,11 +724,15 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | W2 | [Half a call committed after a refused `ROLLBACK`](postgres-ignored-rollback.md) | fixed |
 |  | [Transactions that read PostgreSQL by an index and then insert jam each other](postgres-indexed-read-locks-its-table.md) | fixed |
 |  | [An insert that might do nothing lost its place in the queue for its table](postgres-insert-queues-twice.md) | fixed |
+|  | [A simple write could commit a number from an unlogged sequence, which a crash then gave out again](postgres-keyed-write-draws-an-unlogged-number.md) | fixed |
 |  | [A reader of a large object could see a mix and commit](postgres-large-objects-are-not-locked.md) | fixed |
 |  | [`lastval` gave the number that an undone trial had drawn](postgres-lastval-names-the-wrong-row.md) | fixed |
+|  | [The proxy's list of callers did not cover work outside a join](postgres-list-of-callers-misses-unjoined-work.md) | fixed |
 |  | [Two transactions that excluded each other both committed, after reading a list of keys with casts](postgres-list-of-cast-keys-is-not-locked.md) | fixed |
 |  | [A `set_config` that did not run made a `SET LOCAL ROLE` last for the session](postgres-local-role-lasts.md) | fixed |
 | L10 | [`SET LOCAL ROLE` left a commit half applied, and the service dead for good](postgres-local-role.md) | fixed |
+|  | [Two transactions missed each other's locks if their sessions printed a table's name differently](postgres-locks-go-by-names.md) | fixed |
+|  | [With more transactions than connections, Django's requests committed nothing](postgres-login-jams-a-full-pool.md) | fixed |
 | H10 | [A cycle through the pool outlived all its victims](postgres-long-queue-for-the-pool.md) | fixed |
 |  | [A commit through the proxy raised no error and stored nothing, after a nested block had failed](postgres-nested-block-loses-the-commit.md) | fixed |
 | W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](postgres-new-column.md) | fixed |
@@ -715,9 +740,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A PostgreSQL table got its first heir, and with it new rows, while others had locked its keys or values](postgres-new-heir-is-a-phantom.md) | fixed |
 |  | [A deadlock went unseen while PostgreSQL had no free connection](postgres-no-free-connection.md) | fixed |
 |  | [A statement's notices were lost if it failed](postgres-notices-before-an-error-are-lost.md) | fixed |
+|  | [A `DROP TABLE` beside reads of that table ended the proxy's process](postgres-null-kills-the-proxy.md) | fixed |
 | L14 | [PostgreSQL came back on an old disk, and its service answered from before a commit](postgres-old-disk.md) | fixed |
 |  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](postgres-old-value-behind-a-scan.md) | fixed |
 |  | [An ORM's read after its commit hung until the request's deadline](postgres-orm-read-after-commit-hangs.md) | fixed |
+|  | [A transaction could see a row that a bypassing session had added to its set and later removed, and still commit](postgres-outside-row-is-a-phantom.md) | fixed |
 |  | [`NOWAIT` and `pg_try_advisory_xact_lock` met the locks of a commit that had been acknowledged](postgres-own-commit-still-holds-its-locks.md) | fixed |
 |  | [Two calls of one transaction read a row, both wrote it, and one update was lost](postgres-parallel-calls-lose-an-update.md) | fixed |
 |  | [A table that only a parallel worker read was never locked](postgres-parallel-worker.md) | fixed |
@@ -733,7 +760,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A function that copied a table and then dropped it lost a committed row](postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](postgres-read-before-truncate.md) | fixed |
 |  | [A `READ ONLY` transaction could delete rows and move sequences](postgres-read-only-block-commits-a-delete.md) | fixed |
+|  | [A caller that may only read could set a sequence, notify, and end other sessions](postgres-reader-acts-beyond-read-only.md) | fixed |
 |  | [A PostgreSQL handler that has only locked rows cannot always reject](postgres-reader-cannot-reject.md) | fixed |
+|  | [A caller that may only read could write, by replacing one of the adapter's prepared statements](postgres-reader-replaces-a-statement.md) | fixed |
 |  | [A PostgreSQL reader saw a function from before a migration, and rows from after it](postgres-reader-sees-half-of-a-migration.md) | fixed |
 |  | [A reader that had waited long for a row was made to wait as a writer, and became the victim of a cycle that was none](postgres-reader-waits-as-a-writer.md) | fixed |
 |  | [Readers of one row kept its writer waiting until its deadline](postgres-readers-starve-a-writer.md) | fixed |
@@ -744,13 +773,16 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A statement stored the label that its string had meant before a rename](postgres-renamed-enum-label-is-stored-wrongly.md) | fixed |
 |  | [A stalled client that had changed `application_name` kept its rows after a restart of the daemon](postgres-renamed-session-keeps-its-locks.md) | fixed |
 |  | [`SET SESSION AUTHORIZATION DEFAULT` kept the role](postgres-reset-authorization-keeps-the-role.md) | fixed |
+|  | [After a long doubt, a restarted proxy took no write for half a minute](postgres-restart-beside-a-doubt.md) | fixed |
 |  | [Open connections went on serving a database that the service had refused](postgres-restored-in-place-is-still-served.md) | fixed |
 |  | [A single table that was restored from an older dump was served](postgres-restored-table-goes-unnoticed.md) | fixed |
 |  | [A database that went back to before any service was taken as it was by a new one](postgres-restored-to-before-any-service.md) | fixed |
 | H20 | [A retired name could never be used again for PostgreSQL](postgres-retired-name.md) | fixed |
 |  | [A write through the PostgreSQL proxy within `transact` that joined nothing committed on every try](postgres-retry-repeats-an-unjoined-write.md) | fixed |
 |  | [The PostgreSQL proxy refused `ROLLBACK TO`, so no nested block of a driver or an ORM could outlive an error](postgres-rollback-to-is-refused.md) | fixed |
+|  | [`ROLLBACK TO` did not undo `SET CONSTRAINTS`](postgres-rollback-to-keeps-set-constraints.md) | fixed |
 |  | [A statement that failed after a handler's own savepoint freed its locks unnoticed](postgres-savepoint-shows-a-mix.md) | fixed |
+|  | [A transaction could see two versions of a type](postgres-scan-misses-a-changed-type.md) | fixed |
 |  | [`SET search_path TO "default"` reset the path](postgres-schema-named-default-is-ignored.md) | fixed |
 |  | [Through the PostgreSQL proxy, a request's write on a connection that has never joined commits by itself](postgres-second-commit-on-a-new-connection.md) | fixed |
 |  | [What a request wrote after its first `COMMIT` committed by itself, and stayed when the owner aborted](postgres-second-commit-stands-alone.md) | fixed |
@@ -760,8 +792,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A committed `nextval` was given again after a crash of PostgreSQL](postgres-sequence-repeats-a-committed-number.md) | fixed |
 |  | [One transaction's role, tenant, seed or advisory lock reached the next on its connection](postgres-session-state-reaches-other-clients.md) | fixed |
 |  | [A `SET` or `RESET` was dropped after a function had changed that setting, and the next call inherited the function's](postgres-set-after-a-function-is-ignored.md) | fixed |
+|  | [A client's `SET` could run a second statement on the proxy's own connection](postgres-setting-carries-a-statement.md) | fixed |
 |  | [Through the PostgreSQL proxy, a session setting that dynamic SQL made ended with its transaction if no statement, code or small table spelled its name](postgres-setting-that-nothing-spells.md) | fixed |
 | H10 | [A cycle through a row's sharer was not seen while its writer still waited for the table](postgres-sharer-behind-a-scan.md) | fixed |
+|  | [A deadlock through a PostgreSQL row's second sharer was missed if no key named the row, and its writer shared it too or that sharer waited in the same database](postgres-sharer-of-an-unknown-row.md) | fixed |
 | H10 | [A cycle through a row's second sharer is not seen if no key names the row](postgres-sharer-without-a-key.md) | fixed |
 |  | [With warnings turned off, a vote was cast that no standby had](postgres-silent-standby.md) | fixed |
 |  | [The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit](postgres-snapshot-taken-early.md) | fixed |
@@ -779,7 +813,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A transaction that had locked a table was turned away from the queue that waited for it](postgres-table-holder-is-turned-away.md) | fixed |
 |  | [A PostgreSQL table was served half loaded while a data-only script filled it, or after the load of a table without keys was interrupted](postgres-table-is-served-before-its-rows.md) | fixed |
 |  | [`NOWAIT` and the timeouts did not end a wait for an absent key, a connection or an earlier outcome](postgres-timeouts-miss-the-adapters-waits.md) | fixed |
+|  | [PostgreSQL's `transaction_timeout` reached the owner as `failure`](postgres-transaction-timeout-is-a-failure.md) | fixed |
 |  | [A trigger that a deferred trigger put off again ran after other servers had let go](postgres-trigger-deferred-again.md) | fixed |
+|  | [After `ROLLBACK TO`, a dropped partition changed what the transaction had read](postgres-undone-read-misses-a-definition.md) | fixed |
+|  | [A job with unlocked reads could give a table an heir, past that table's readers](postgres-unlocked-heir-passes-a-reader.md) | fixed |
 |  | [An unlocked PostgreSQL statement missed a commit in an inheriting table, or one that a partition's trigger reads](postgres-unlocked-read-misses-an-heir.md) | fixed |
 |  | [A crash emptied an unlogged table, and so undid half of a commit](postgres-unlogged-table-loses-a-commit.md) | fixed |
 |  | [What an operator, a cast or a domain read in PostgreSQL was not locked](postgres-unnamed-calls.md) | fixed |
@@ -806,6 +843,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Aborts used up the connections of an asynchronous HTTP client](python-abort-leaks-http-connections.md) | fixed |
 |  | [A Python server's `async def end` never ran](python-async-end.md) | fixed |
 | H20 | [Python's `Join` shut its door for good if the old process kept the name for two seconds](python-door-gives-up.md) | fixed |
+|  | [Python's `Door.enter` returns although its work was rejected, so half of a transaction commits](python-door-hides-a-rejection.md) | fixed |
 | H17 | [After a fork, the death of a Python owner or server went unnoticed](python-fork.md) | fixed |
 | W15 | [A Python gateway that passed on the headers of a response aborted every time](python-gateway-receipt.md) | fixed |
 | H20 | [A Python `Host` that nobody held kept its connection for ever](python-host-leaks-connection.md) | fixed |
@@ -838,6 +876,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A record that lists a crowd of transactions could outgrow a segment, and the daemon then panicked](record-of-a-crowd-outgrows-a-segment.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](recorder-drops-slow-hosts.md) | fixed |
 | S8 | [A service could pass `log_mib` by moving its tail past an open transaction's records](records-behind-the-tail.md) | fixed |
+|  | [After a last resort from a replica older than `service add`, the service opened with old data](records-from-before-the-naming-open-unasked.md) | fixed |
 |  | [A server that recovers as the Python manual says revives aborted work](recovery-by-the-manual-revives-aborts.md) | fixed |
 | H3 | [Redo took the room on the disks that the next checkpoint needed](redo-filled-the-disk.md) | fixed |
 |  | [A transaction that a server had aborted could end as `failure` without a fault](refusal-overtakes-its-reason.md) | fixed |
@@ -856,6 +895,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A relay whose NATS user may not ask about its stream stalls after 150 s](relay-stalls-without-stream-rights.md) | fixed |
 |  | [The relay deletes an event whose repeat NATS has not synced, if that has the number of the lost message](relay-takes-a-repeat-for-its-synced-original.md) | fixed |
 |  | [A log that had grown long kept its released files for many seconds](released-files-go-one-at-a-time.md) | fixed |
+|  | [A user who was made a reader, or taken off a list, went on writing in an open transaction](reload-spares-open-transactions.md) | fixed |
 |  | [`reload` stopped at the first host that was down](reload-stops-at-a-dead-host.md) | fixed |
 |  | [A client of two hosts could keep all transactions from beginning on any third](remote-owners-fill-a-birth-host.md) | fixed |
 |  | [A removal let the outcome of prepared work be forgotten](removal-forgets-a-commit-that-is-still-prepared.md) | fixed |
@@ -869,12 +909,14 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Once a named service had begun empty, a removed host's old copy outranked the new one](removed-hosts-copy-outranks-the-new-one.md) | fixed |
 | S4 | [A removed host's key erased logs, by way of a host that had been down](removed-key-at-a-start.md) | fixed |
 | S4 | [A host that was cut off during a removal, and ran on, still believed the removed key](removed-key-behind-a-cut.md) | fixed |
+|  | [A host that had missed removals believed the removed keys if they answered before its true peers](removed-keys-need-only-answer-first.md) | fixed |
 |  | [Two old disks revived an ended epoch of six replicas, after two hosts were removed](removed-leavers-let-six-revive-an-epoch.md) | fixed |
 |  | [A reopened group lost a commit if a newcomer that had been rebuilt was removed](removed-newcomer-passed-for-unused.md) | fixed |
 |  | [A named service that was removed with its only host comes back by itself, and answers from a former host's outdated copy](removed-service-returns-with-old-data.md) | fixed |
 | H14 | [`fleet reopen` kept deposing a group whose missing host had returned](reopen-deposed-a-sound-group.md) | fixed |
 |  | [A reopening after a last resort stopped all backups, and then closed healthy hosts](reopen-forgets-a-last-resort.md) | fixed |
 |  | [A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded](reopen-refuses-three-of-five.md) | fixed |
+|  | [After a service had opened with an old copy, every cut gave a removed host's copy in its place](reopened-copy-ranks-below-a-removed-hosts.md) | fixed |
 |  | [A reopening lost a commit if a survivor's machine had been set back with its memory](reopening-from-a-set-back-survivor.md) | fixed |
 |  | [After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost](reopening-makes-a-lost-commit-aborted.md) | fixed |
 |  | [A repaired machine joined the failure domain of the host that had left it](repaired-machine-cannot-guard.md) | fixed |
@@ -922,6 +964,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`restore` refused names that do not resolve yet](restore-refuses-names-that-init-takes.md) | fixed |
 |  | [`restore --machines` shifted every host if an edge host was not the last](restore-shifts-hosts-off-their-machines.md) | fixed |
 |  | [Copies of different times were served as one state](restore-shows-a-mix.md) | fixed |
+|  | [`restore --service` made a copy of a listed service that every client could call](restored-copy-has-no-list.md) | fixed |
 |  | [A restored cluster counts every host that was ever removed as silent](restored-fleet-counts-removed-hosts-as-silent.md) | fixed |
 |  | [A restored fleet forgot the outcomes that its next unsettled host needed](restored-fleet-forgets-an-unsettled-outcome.md) | fixed |
 |  | [A restored founding disk hid a lost one, and commits vanished without a word](restored-founder-hides-a-lost-disk.md) | fixed |
@@ -948,6 +991,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Another host's rollback can restart a store, and calls to it fail meanwhile](rollback-elsewhere-restarts-a-store.md) | fixed |
 |  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | fixed |
 |  | [An owner that is rolled back to before its first call is told that its new write has committed, and loses it](rolled-back-owner-is-told-of-anothers-commit.md) | fixed |
+|  | [An owner that only read could hear `committed`, and then `failure` after its machine was rolled back](rolled-back-reader-hears-two-answers.md) | fixed |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](rot-after-the-last-save.md) | fixed |
 |  | [Damage to the promises that three disks had just made stalled their group](rot-in-fresh-promises.md) | fixed |
 | L5 | [One rotten bit near the end of each of three logs put their data out of reach](rot-in-the-last-frames.md) | fixed |
@@ -961,6 +1005,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A salvaged replica could leave its disk full for ever](salvaged-replica-kept-its-disk-full.md) | fixed |
 |  | [The guide's `Meter` never checkpoints under a steady load](sample-never-checkpoints.md) | fixed |
 |  | [A save could take more room than the cleaner's reserve, and the disk then stayed full](save-overruns-the-reserve.md) | fixed |
+|  | [An owner that saved its id, as the manual said, could be told `took_effect` of calls that never committed](saved-id-names-another-historys-commit.md) | fixed |
 |  | [With short segments, saves made garbage faster than a start could read it back](saves-outrun-the-readback.md) | fixed |
 |  | [A burst of scans and writes freezes a store, and their cycles end as timeouts](scans-freeze-a-store.md) | fixed |
 |  | [After a restore, a rescue or the last resort, the SDKs call a lost commit aborted](sdks-call-a-lost-commit-aborted.md) | fixed |
@@ -974,6 +1019,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A second daemon took the socket of a running one, so that processes reached the wrong cluster](second-daemon-steals-the-socket.md) | fixed |
 |  | [Behind a second `Join`, a request seems to have no transaction](second-door-never-joins.md) | fixed |
 |  | [A second Java process gave up on a resource's name after 30 s](second-java-process-gave-up.md) | fixed |
+|  | [A list of callers under a service's name was ignored beside one under its server's](second-list-is-ignored.md) | fixed |
 |  | [A plain read after `get_for_update` lets parallel calls both append to an outdated value](second-read-hides-a-read-for-update.md) | fixed |
 |  | [A second restore called the first one's transactions committed](second-restore-repeats-transaction-ids.md) | fixed |
 |  | [A log that had just been mended was thrown away by the next start](second-salvage-drops-the-mended-log.md) | fixed |
@@ -1061,6 +1107,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A backup that stalls while a host is added takes a cut without that host, with half of an acknowledged transaction](stalled-backup-misses-an-added-host.md) | fixed |
 |  | [A standby whose log had no majority stopped a running server](stalled-standby-stops-a-running-server.md) | fixed |
 |  | [A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection](standby-takes-a-service-beyond-its-log-limit.md) | fixed |
+|  | [A standby with another list of callers counted as ready, and then vetoed everybody or admitted too many](standby-with-another-list-looks-ready.md) | fixed |
 |  | [A standby whose `log_mib` was under twice its service's size took over, and refused all writes](standby-with-half-the-limit-takes-over.md) | fixed |
 |  | [A standby without room for the service was called ready](standby-without-room-is-called-ready.md) | fixed |
 |  | [A service's list could not be changed after a restore](standbys-cannot-change-after-a-restore.md) | fixed |
@@ -1075,6 +1122,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H9 | [A sweep that was short of processor time went on choosing victims for as long as that took](starved-sweep-had-no-time-limit.md) | fixed |
 | W9 | [A stateless server's `Quit` was ignored, and the transaction committed](stateless-quit.md) | fixed |
 |  | [`status` exited with 0 although all disks were full](status-passes-a-full-disk.md) | fixed |
+|  | [`status` and `services` exited with 0 while a named service ran nowhere](status-passes-a-service-that-runs-nowhere.md) | fixed |
 |  | [A stolen authority's key stayed good while any host was down](stolen-authority-stays-trusted.md) | fixed |
 |  | [A stopped service pinned every host that had ever been on its list](stopped-service-blocks-a-removal.md) | fixed |
 | H5 | [A store that reached `log_mib` could never start again](store-at-log-limit.md) | fixed |

@@ -39,3 +39,7 @@ Left to try: eight spares with A, C and D, and a chore that removes a surplus sp
 
 ## Tests
 `a_guardian_that_meets_its_quota_while_it_catches_up_keeps_its_reserve` is expected to fail.
+
+## A seed that showed it
+At `ba30739e`, `amalgam sim --defaults --failover --seed 931015750` never came to rest. An independent check traced it to this bug: the disk of host 2 met a quota without warning, and its log took no entry from then on. With the judge of rest taken out, the seed passed all others.
+It now takes another course, and passes as `a_fleet_comes_to_rest_after_many_moves_of_a_service`. That proves nothing about quotas.
