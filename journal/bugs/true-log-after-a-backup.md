@@ -1,5 +1,5 @@
 ---
-state: bound
+state: fixed
 ---
 # A sound log counts as lost if you put it back after starting the daemon on an old copy
 
@@ -14,13 +14,12 @@ Nothing was lost, since a log that is given up stays on the disk and the last re
 A marker that has found a log behind says so until some replica is current again, and counts against whatever log comes next.
 
 ## The fix
-None. A replica that reaches its former mark could be spared, but that is not certainly safe. A backup may have the mark's count, and differ only by its end. The frames that give up its replicas make it longer, one group after another.
-If the daemon dies among them, a replica that is not yet given up can reach its mark, and only the marker's verdict keeps it out. A fix needs something other than the end to tell the two logs apart. This was reasoned, and not tried.
+A log lifts that verdict if its own replica has exactly the incarnation of its mark, reaches the mark's end, and has not been given up.
 
-An operator who is sure of the true logs can delete the markers, or reboot, *before* the daemons start on them.
+The end alone would not do, since a backup grows with each start. A checksum in each mark was proposed, but none is needed. The first thing that a run writes to a log which is behind gives up the host's own replica, and only a new incarnation undoes that. So a backup that has grown at all fails the test, and one that has not is too short.
 
 ## What it costs
-The group stalls until the last resort, although no disk is bad.
+Nothing. The true log's replicas still pass the gate, as after a reboot. If a replica has been rebuilt on the backup meanwhile, the true log is behind in that group.
 
 ## Tests
-`true_logs_outlive_a_start_on_their_backups` is expected to fail.
+`true_logs_outlive_a_start_on_their_backups`, which was expected to fail, and `a_backup_does_not_pass_for_the_true_log_however_often_it_is_started`.

@@ -24,6 +24,9 @@ use amalgam_daemon::{
     setup::{Found, Options, Traces, latest_loaded, options::Consensus},
 };
 
+/// The protocol of the first release that had lists of callers.
+const LISTS_SINCE: u32 = 12;
+
 /// By host, with the text that they come from.
 type Configs = BTreeMap<HostId, (Options, String)>;
 
@@ -124,10 +127,14 @@ impl Fleet {
         let replies =
             self.tell(guardians.map(|it| (it, Some(ReadWardConfig { ward: host }.into()))));
         let files = Vec::from_iter(replies.into_values().filter_map(|it| it.ok()?.answer.remark));
+        // Each release that has lists of callers gives its guardians its config.
+        let may_have_lists = !files.is_empty() || self.protocol() >= LISTS_SINCE;
         let mut traces = Traces {
             copies: self.kept_configs(host).collect(),
-            has_log: self.replicas().any(|(_, it)| it.group == host && it.index > 0),
-            has_other_users: fetched.configs.values().any(|(it, _)| it.has_access()),
+            has_log: may_have_lists
+                && self.replicas().any(|(_, it)| it.group == host && it.index > 0),
+            has_other_users: may_have_lists
+                && fetched.configs.values().any(|(it, _)| it.has_access()),
             ..Traces::default()
         };
         let Some((text, guardians)) = latest_loaded(&files) else { return Ok((traces, None)) };

@@ -340,6 +340,7 @@ impl Host {
             Message::Probe(_)
             | Message::Redeem(_)
             | Message::Dishonoured(_)
+            | Message::Recalled(_)
             | Message::Witnessed(_)
             | Message::Prove(_)
             | Message::Prepare(_)
@@ -405,7 +406,6 @@ impl Host {
             Message::Digest(digest) => Gossip::handle_digest(cx, from, digest),
             // The daemon spreads the map and paces its links itself.
             Message::Fleet(_) | Message::Receipt(_) => {}
-            Message::Recalled(_) => {}
             Message::Replica(message) => {
                 cx.replicas.handle_message(cx.now, from, message, &mut cx.out);
             }

@@ -56,6 +56,7 @@ pub(crate) struct Server {
     pub passes_locks: bool,
     pub heat: Heat,
     pub takes_previews: bool,
+    pub takes_recalls: bool,
     takes_bookmarks: bool,
     /// The token that its present process has attached with.
     bookmark: Option<Bytes>,
@@ -292,6 +293,7 @@ impl Servers {
         server.gives_snapshots = attach.gives_snapshots();
         server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
         (server.marks_cuts, server.takes_previews) = (attach.marks_cuts(), attach.takes_previews());
+        server.takes_recalls = attach.takes_recalls();
         server.passes_locks =
             attach.passes_locks() && server.coordinator_log && server.can_interrupt;
         server.takes_bookmarks = attach.takes_bookmarks();

@@ -47,6 +47,7 @@ impl Manager {
             Message::Prove(prove) => self.shared.proofs.handle_prove(cx, from, prove),
             Message::Probe(probe) => self.handle_probe(cx, from, probe),
             Message::Redeem(redeem) => self.handle_redeem(cx, from, redeem),
+            Message::Recalled(news) => super::calls::listeners::tell(cx, from, news),
             Message::Dishonoured(refusal) => self.bearers.handle_dishonoured(cx, refusal.id),
 
             Message::Prepare(prepare) => self.handle_prepare(cx, from, prepare),
@@ -337,11 +338,12 @@ impl Manager {
         &mut self,
         cx: &mut TxnContext,
         from: HostId,
-        Redeem { id, txn, secret }: Redeem,
+        Redeem { id, txn, secret, listener }: Redeem,
     ) {
         let secret = secret[..].try_into().ok();
         let issuer = self.table.get_mut(txn).zip(secret);
-        let Some(caller) = issuer.and_then(|(branch, it)| branch.present_token(it)) else {
+        let Some(caller) = issuer.and_then(|(branch, it)| branch.present_token(it, from, listener))
+        else {
             cx.out.count("tokens_refused");
             return cx.send(from, Dishonoured { id });
         };

@@ -2,7 +2,7 @@
 
 use amalgam_wire::{
     Abort, Answer, Outcome, Reason, Style, Vote,
-    local::{Issue, Notice, Quit, Recall, Redeem},
+    local::{Attach, Issue, Notice, Quit, Ready, Recall, Recalled, Redeem},
     peer::Message,
 };
 
@@ -148,5 +148,32 @@ fn a_request_whose_response_is_lost_aborts_whatever_its_bearer_does() {
         }
         assert_eq!(stage.returned(owner), Err(Reason::Failure));
         assert!(!stage.ended(server));
+    }
+}
+
+#[test]
+fn a_bearer_that_asks_hears_when_its_response_has_arrived() {
+    for takes_recalls in [true, false] {
+        let mut stage = Stage::new(8);
+        let (owner, bearer) = (stage.owner(0), stage.owner(4));
+        let (name, style) = ("proxy".into(), Style::TwoPhase.into());
+        let takes = Some(takes_recalls);
+        stage
+            .ask(bearer, Attach { tag: 1, name, style, takes_recalls: takes, ..Attach::default() });
+        stage.pass_ms(100);
+        hears!(stage, bearer, Attached);
+        stage.ask(bearer, Ready {});
+        let (txn, secret) = (stage.begin(owner), bytes::Bytes::from_static(&[7; 16]));
+        let issue =
+            Issue { tag: 70, returned_tag: 71, txn, secret: secret.clone(), ..Issue::default() };
+        stage.ask(owner, issue);
+        let token = hears!(stage, owner, Issued).token;
+        stage.ask(bearer, Redeem { tag: 72, token: token.clone() });
+        let call = hears!(stage, bearer, Invoke).call;
+        stage.reply(bearer, call);
+        assert_eq!(stage.next(bearer), None);
+
+        stage.ask(owner, Recall { txn, secret, has_receipt: true });
+        assert_eq!(stage.next(bearer), takes_recalls.then(|| Recalled { token }.into()));
     }
 }

@@ -614,9 +614,28 @@ fn an_empty_disk_that_fills_one_seat_forgets_no_mark_of_another() {
     assert!(marker.former.iter().any(|it| it.group == 7));
 }
 
-// Known issue: journal/bugs/true-log-after-a-backup.md
+/// The run on the backup writes until that is longer than the true log, and may die before any of its writes.
 #[test]
-#[should_panic(expected = "the true logs were given up")]
+fn a_backup_does_not_pass_for_the_true_log_however_often_it_is_started() {
+    let (mut stage, [backup, ..]) = commit_with_seats_elsewhere();
+    let true_end = stage.host(0).replicas().marker();
+    stage.lose(|_, _, _| true);
+    for _ in 0..2 {
+        stage.put_disk(0, backup.clone());
+        stage.restart_daemon(0);
+        assert_eq!(stage.counter(0, "old_logs_noticed"), 1);
+    }
+    let end_of = |it: &amalgam_wire::replica::Marker| (it.segment, it.offset);
+    while end_of(&stage.host(0).replicas().marker()) <= end_of(&true_end) {
+        stage.restart_daemon(0);
+        stage.pass_ms(10);
+    }
+    stage.restart_daemon(0);
+    assert!(stage.host(0).replicas().marker().behind);
+    assert!(stage.host(0).replicas().state(0).unwrap().rebuilding);
+}
+
+#[test]
 fn true_logs_outlive_a_start_on_their_backups() {
     let (mut stage, backups) = commit_with_seats_elsewhere();
     let logs = [0, 1, 2].map(|host| stage.backup(host));

@@ -72,7 +72,7 @@ impl<'a> Cut<'a> {
         let Some(config) = self.configs()?.remove(&host) else {
             // The cut has no config of a removed host, nor any that an earlier release could not fetch.
             let others = self.configs()?.into_values().map(|it| Options::read_stored(&it));
-            return Ok(others.collect::<Result<Vec<_>>>()?.iter().any(|(it, _)| it.has_access()));
+            return Ok(others.collect::<Result<Vec<_>>>()?.iter().any(|(it, _)| it.has_lists()));
         };
         let (options, _) = Options::read_stored(&config)?;
         let mut services = Service::all(&self.manifest.services).into_iter();

@@ -104,6 +104,11 @@ impl Options {
         self.by_key().keys().any(|it| it.starts_with("access."))
     }
 
+    /// Whether any server is closed to some.
+    pub fn has_lists(&self) -> bool {
+        self.by_key().keys().any(|it| it.starts_with(LISTS) || it == UNKNOWN)
+    }
+
     /// Whether the server or service with this name is closed to some.
     pub fn lists_callers(&self, name: &str) -> bool {
         let keys = self.by_key();

@@ -11,7 +11,7 @@
 //! | ends sooner, or has an earlier incarnation | it is an old disk, and is rebuilt like a lost one |
 //! | is another, or there is no marker | it may be old |
 //!
-//! A run on an empty disk must not make the machine forget that. So the marker keeps each replica's last
+//! A run on an empty or old disk must not make the machine forget that. So the marker keeps each replica's last
 //! mark, with the end of its log, until there is a new one. A replica that reaches its mark is not old for another's sake.
 //!
 //! A log whose own replica is not yet rebuilt, as when the true one was not mounted, may still fill
@@ -84,7 +84,15 @@ impl Replicas {
             let counts = count_of(group?.incarnation()?).cmp(&count_of(mark.incarnation));
             Some(counts.then(if is_short { Ordering::Less } else { Ordering::Equal }))
         };
-        let was_behind = marker.is_some_and(|it| it.behind);
+        // A run on a log that is behind begins by giving up its own replica, which only a new incarnation undoes. So a log
+        // whose own replica is as it was marked has had no such run, and cannot have grown to the mark's end in one.
+        let own = &self.groups[OWN];
+        let is_true_log = !own.store.promises.rebuilding
+            && self.marked.marks.iter().any(|it| {
+                (it.group, Some(it.incarnation)) == (own.store.group, own.incarnation())
+                    && compare(it) == Some(Ordering::Equal)
+            });
+        let was_behind = marker.is_some_and(|it| it.behind) && !is_true_log;
         let passed = marker
             .into_iter()
             .filter(|it| is_short(it) && !planted!("short-log-resumes"))
@@ -102,7 +110,6 @@ impl Replicas {
             .filter(|it| !was_behind && it.end.is_some() && compare(it) == Some(Ordering::Equal));
         let whole = Vec::from_iter(whole.map(|it| it.group));
         let is_news = is_behind && self.groups.iter().any(is_shown);
-        let own = &self.groups[OWN];
         let is_unmarked = self.marked.marks.iter().all(|it| it.group != own.store.group);
         let condemned = own.incarnation().filter(|_| is_news && is_unmarked && is_shown(own));
         // The mark that has shown it to be old may be replaced. This one keeps it old if it comes again.

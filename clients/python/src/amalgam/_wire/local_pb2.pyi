@@ -93,7 +93,7 @@ class RequestFrame(_message.Message):
     def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., attendance: _Optional[_Union[Attendance, _Mapping]] = ..., locks_kept: _Optional[_Union[LocksKept, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
-    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "plan_report", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "keep_locks", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "bookmark", "deadlock", "status", "inspected", "reloaded")
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "plan_report", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "keep_locks", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "bookmark", "deadlock", "status", "inspected", "reloaded", "recalled")
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
@@ -121,6 +121,7 @@ class NoticeFrame(_message.Message):
     STATUS_FIELD_NUMBER: _ClassVar[int]
     INSPECTED_FIELD_NUMBER: _ClassVar[int]
     RELOADED_FIELD_NUMBER: _ClassVar[int]
+    RECALLED_FIELD_NUMBER: _ClassVar[int]
     welcome: Welcome
     refused: Refused
     begun: Begun
@@ -148,7 +149,8 @@ class NoticeFrame(_message.Message):
     status: Status
     inspected: _inspect_pb2.Inspected
     reloaded: Reloaded
-    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., plan_report: _Optional[_Union[PlanReport, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., keep_locks: _Optional[_Union[KeepLocks, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
+    recalled: Recalled
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., plan_report: _Optional[_Union[PlanReport, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., keep_locks: _Optional[_Union[KeepLocks, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ..., recalled: _Optional[_Union[Recalled, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("version", "hides_ids", "waits_for_name")
@@ -450,8 +452,14 @@ class Redeem(_message.Message):
     token: str
     def __init__(self, tag: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
 
+class Recalled(_message.Message):
+    __slots__ = ("token",)
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    token: str
+    def __init__(self, token: _Optional[str] = ...) -> None: ...
+
 class Attach(_message.Message):
-    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log", "prepares_when_asked", "can_interrupt", "gives_snapshots", "marks_cuts", "takes_previews", "takes_bookmarks", "bookmark", "heeds_read_only", "passes_locks")
+    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log", "prepares_when_asked", "can_interrupt", "gives_snapshots", "marks_cuts", "takes_previews", "takes_recalls", "takes_bookmarks", "bookmark", "heeds_read_only", "passes_locks")
     TAG_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     STYLE_FIELD_NUMBER: _ClassVar[int]
@@ -463,6 +471,7 @@ class Attach(_message.Message):
     GIVES_SNAPSHOTS_FIELD_NUMBER: _ClassVar[int]
     MARKS_CUTS_FIELD_NUMBER: _ClassVar[int]
     TAKES_PREVIEWS_FIELD_NUMBER: _ClassVar[int]
+    TAKES_RECALLS_FIELD_NUMBER: _ClassVar[int]
     TAKES_BOOKMARKS_FIELD_NUMBER: _ClassVar[int]
     BOOKMARK_FIELD_NUMBER: _ClassVar[int]
     HEEDS_READ_ONLY_FIELD_NUMBER: _ClassVar[int]
@@ -478,11 +487,12 @@ class Attach(_message.Message):
     gives_snapshots: bool
     marks_cuts: bool
     takes_previews: bool
+    takes_recalls: bool
     takes_bookmarks: bool
     bookmark: bytes
     heeds_read_only: bool
     passes_locks: bool
-    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ..., can_interrupt: _Optional[bool] = ..., gives_snapshots: _Optional[bool] = ..., marks_cuts: _Optional[bool] = ..., takes_previews: _Optional[bool] = ..., takes_bookmarks: _Optional[bool] = ..., bookmark: _Optional[bytes] = ..., heeds_read_only: _Optional[bool] = ..., passes_locks: _Optional[bool] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ..., can_interrupt: _Optional[bool] = ..., gives_snapshots: _Optional[bool] = ..., marks_cuts: _Optional[bool] = ..., takes_previews: _Optional[bool] = ..., takes_recalls: _Optional[bool] = ..., takes_bookmarks: _Optional[bool] = ..., bookmark: _Optional[bytes] = ..., heeds_read_only: _Optional[bool] = ..., passes_locks: _Optional[bool] = ...) -> None: ...
 
 class Bookmark(_message.Message):
     __slots__ = ("token", "undecided", "is_earlier_valid")

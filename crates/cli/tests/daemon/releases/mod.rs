@@ -1,5 +1,6 @@
 //! Upgrades under load, between this build and others. `scripts/test-upgrades` builds those and runs these tests.
 
+mod last;
 mod load;
 mod one_stop;
 mod rights;

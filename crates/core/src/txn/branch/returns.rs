@@ -54,6 +54,7 @@ impl Branch {
         if !self.calls.is_for(reply.call, server) {
             return;
         }
+        self.calls.listeners.note_reply(cx, reply.call);
         if let Some(taken) = &reply.taken {
             shared.early.follow(cx, self.txn, server, taken);
         }

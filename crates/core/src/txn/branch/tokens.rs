@@ -1,6 +1,10 @@
 //! What a branch does about the tokens that it has [issued](crate::txn::calls::issued).
 
-use amalgam_wire::{Answer, Secret, Stamp, local::Recall, peer::Objection};
+use amalgam_wire::{
+    Answer, HostId, Secret, Stamp,
+    local::Recall,
+    peer::{self, Objection},
+};
 
 use super::Branch;
 use crate::{
@@ -16,9 +20,19 @@ use crate::{
 };
 
 impl Branch {
-    /// Somebody shows a token. The first to do so is called in its name.
-    pub fn present_token(&mut self, secret: &Secret) -> Option<Caller> {
-        self.calls.present_token(secret)
+    /// Somebody on this host shows a token. The first to do so is called in its name, and hears of its recall if it is a `listener`.
+    pub fn present_token(
+        &mut self,
+        secret: &Secret,
+        host: HostId,
+        listener: Option<String>,
+    ) -> Option<Caller> {
+        let caller = self.calls.present_token(secret)?;
+        if let (Caller::Token(token), Some(listener)) = (caller, listener) {
+            let news = peer::Recalled { listener, txn: self.txn, secret: secret.to_vec().into() };
+            self.calls.listeners.add(token, host, news);
+        }
+        Some(caller)
     }
 
     /// The issuer of a token has its response, or has given up on it.
@@ -38,7 +52,10 @@ impl Branch {
                 // Nothing has been logged for it so far, and an owner is told nothing without a proof.
                 self.answer_for_host(cx, shared, call.caller, answer.into());
             }
-            Some(Recalled::WithReceipt(stamp)) => self.close_token_if_done(cx, shared, stamp),
+            Some(Recalled::WithReceipt(call)) => {
+                self.calls.listeners.note_response(cx, call.stamp, call.caller.within());
+                self.close_token_if_done(cx, shared, call.stamp)
+            }
             Some(Recalled::WithoutReceipt(bearer)) => {
                 cx.out.count("tokens_without_receipt");
                 // The bearer's host may have turned the request away because of an abort, and the news

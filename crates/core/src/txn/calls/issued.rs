@@ -17,7 +17,7 @@ pub(crate) enum Recalled {
     /// Nobody had shown it.
     Unused(Call),
     /// The issuer has the bearer's response.
-    WithReceipt(Stamp),
+    WithReceipt(Call),
     /// The issuer will never have that. The bearer may still be at work on this other host.
     WithoutReceipt(Option<HostId>),
 }
@@ -40,7 +40,7 @@ impl Calls {
             Presented::WithoutReceipt => None,
             _ if recall.has_receipt || planted!("no-receipt") => {
                 *presented = Presented::WithReceipt;
-                Some(Recalled::WithReceipt(call.stamp))
+                Some(Recalled::WithReceipt(call))
             }
             _ => {
                 *presented = Presented::WithoutReceipt;

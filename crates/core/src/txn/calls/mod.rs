@@ -7,6 +7,7 @@ pub mod accounts;
 pub mod ballots;
 pub mod issued;
 mod lineage;
+pub mod listeners;
 pub mod tokens;
 pub mod tree;
 
@@ -156,6 +157,7 @@ pub(crate) struct Calls {
     hosts: Vec<(HostId, u32)>,
     bearer_results: BTreeMap<u64, CallResult>,
     pub lineages: Lineages,
+    pub listeners: listeners::Listeners,
 }
 
 /// Something by which calls are looked up.

@@ -68,7 +68,9 @@ impl Bearers {
         }
         self.0.insert(id, Bearer { session, tag, token, since: cx.now });
         let secret = Bytes::copy_from_slice(&token.secret);
-        cx.send(token.issuer, Redeem { id, txn: token.txn, secret });
+        let server = cx.servers.of(session).map(|it| &cx.servers[it]);
+        let listener = server.filter(|it| it.takes_recalls).map(|it| it.name.clone());
+        cx.send(token.issuer, Redeem { id, txn: token.txn, secret, listener });
     }
 
     /// The issuer has found a token good. None if its bearer has gone.

@@ -200,6 +200,7 @@ impl Machine {
     pub fn new(name: &str, options: impl Into<Options>) -> Self {
         let Options { durability, coordinator_log, early_locks } = options.into();
         let attach = Attach {
+            takes_recalls: None,
             tag: TAG,
             name: name.into(),
             style: Style::TwoPhase.into(),
