@@ -8,14 +8,20 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | id | what was wrong | state |
 | --- | --- | --- |
 |  | [Beside a rolled-back host a cycle stood for 3.6 s, two restarts delayed decisions to 5.6 s, and two tries were refused with no fault](audit-failures-on-a-loaded-machine.md) | open |
+|  | [No backup can be taken while a running host is out of reach, or an added host's guardian is down](backup-needs-every-running-host.md) | open |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
 |  | [Calls that are made in turn are vetoed as parallel if a third is outstanding meanwhile](calls-in-turn-beside-a-slow-one-are-vetoed.md) | open |
+|  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A fleet of hundreds can jam under full load when many hosts fail or starve at once](deaths-still-swamp-a-wide-fleet.md) | open |
+|  | [An asyncio owner that reads `tx.id` before its first reply can fail with no fault, beside a large call](early-id-fails-beside-large-calls.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
+|  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
+|  | [A cycle goes unseen while one of its servers is held back for the disks](held-back-server-reports-no-waits.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
+|  | [In about one run of ten, hot keys recover late from a pause](hot-keys-recover-late-from-a-pause.md) | open |
 |  | [A log that has met its disk's limit keeps more files at rest than one that never has](idle-log-keeps-the-spares-of-a-shortage.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
 |  | [A Java program is refused, until an operator accepts it, after a migration has made one of its PostgreSQL tables anew outside its pools](java-outside-migration-is-taken-for-a-restore.md) | open |
@@ -24,14 +30,22 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After an abort, a Java transaction that is in MariaDB's `SLEEP()` can keep its rows for 2 s](java-sleeping-statement-is-ended-late.md) | open |
 |  | [A Java cycle lasts until a deadline if it passes through a resource that is registered unchecked](java-waits-outside-the-pools-are-not-seen.md) | open |
 |  | [A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when MariaDB does not say who holds its lock or after a plain `suspend`](java-waits-that-mariadb-hides.md) | open |
+|  | [One transaction's large redo delays the other decisions of its host](large-redo-delays-other-decisions.md) | open |
 |  | [A call that starts beside a running one is vetoed for a key that an earlier, finished call has used](late-joining-call-clashes-with-an-earlier-one.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
+|  | [With round trips of 2 to 10 ms, the defaults have a p99 of over a second at the standard load](long-round-trips-jam-the-defaults.md) | open |
+|  | [When birth hosts die under load, their callers have waited 4.5 s, and bystanders 3 s](lost-birth-hosts-delay-bystanders.md) | open |
+|  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [When hundreds of hot keys are past their limit, transactions on cool keys wait too](many-hot-keys-hold-up-cool-ones.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
+|  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | open |
+|  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | open |
+|  | [A service without a standby that has outgrown its disk refuses all writes, and `status` does not show it](outgrown-service-is-not-shown.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
+|  | [A planned move of a service aborts the transactions that take over 50 ms as `failure`](planned-move-aborts-its-users.md) | open |
 |  | [Far past the limit of a key with early locks, most plans use up their tries](plans-far-past-the-limit-spend-their-tries.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
@@ -40,53 +54,54 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A PostgreSQL aggregate or join can count a row that a session which bypasses the adapter adds and removes while that statement runs](postgres-outside-row-comes-and-goes.md) | open |
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
 |  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
+|  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | open |
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
+|  | [A raised disk quota can go unnoticed, and a store at its largest size can be refused for good](raised-quota-goes-unnoticed.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [A rolled-back reader can still hear `committed` and then `failure`, if its group also loses power within a second, or it is a plan](readers-mark-is-lost.md) | open |
+|  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | open |
+|  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | open |
 |  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
+|  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
+|  | [Three logs of a group whose files are restored from backups lose a commit unnoticed, if their machines have rebooted](restored-files-go-unnoticed.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
+|  | [On a busy machine, plans with very short deadlines can end as `unknown` or `failure`, and not as `timeout`](short-plans-end-as-unknown.md) | open |
 |  | [A host with a slow link holds its owners back if no other host calls it](slow-link-needs-callers.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
+|  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
+|  | [A snapshot can take 9 s to begin, and pause writers meanwhile, while long transactions keep asking to commit](snapshot-waits-for-long-transactions.md) | open |
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
+|  | [A service with standbys opens only while the log of every listed host has a majority, even after a plain restart](standbys-lower-a-services-availability.md) | open |
 |  | [A busy host that is starved of CPU is deposed again and again, and its decisions and locks can take over 5 s](starved-host-is-deposed-again-and-again.md) | open |
 |  | [Wiping a survivor just after `fleet reopen` can stall the group](survivor-wiped-in-the-next-epoch.md) | open |
+|  | [On a busy machine, a few tests have missed the 5 s or failed once, and nobody has traced why](tests-fail-on-a-busy-machine.md) | open |
+|  | [A group of five decides nothing while two of its hosts are down](three-of-five-replicas-wait.md) | open |
 |  | [A disk that suddenly has no more room can keep its host closed, if the log's ledgers are larger than its spares](trim-was-skipped-or-too-short.md) | open |
+|  | [Two bad disks and a power loss can stall a group of four although all its hosts are back](two-bad-disks-beside-a-laggard.md) | open |
+|  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | open |
 |  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | open |
+|  | [A group of four whose machines reboot stays closed while half of the fleet is down](whole-group-waits-for-the-fleet.md) | open |
 |  | [400 daemons that share four cores need 10 to 19 s to open after a reboot of all](wide-reboot-on-few-cores.md) | open |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | open |
-|  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | bound |
 |  | [With four replicas, the log of a dead host replaces no guardian that dies later](dead-ward-and-dead-guardian.md) | bound |
 |  | [Backups of a much smaller fleet can serve old state](epoch-revived-without-a-census.md) | bound |
 |  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better](false-word-loses-commits.md) | bound |
 |  | [A host that is silent for a second, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | bound |
-|  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | bound |
 |  | [Through a Java pool, a row outlives its abort if another client makes its MariaDB table without XA during that branch](java-engine-check-misses-some-tables.md) | bound |
 |  | [A resource that a Java program registers unchecked can lose a commit without being refused](java-enlisted-resource-is-not-watched.md) | bound |
 |  | [A Java pool serves a table that another client has refilled, or restored alone in MariaDB](java-refilled-table-goes-unnoticed.md) | bound |
 |  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | bound |
-|  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | bound |
 |  | [A move goes ahead although the new member has just lost its disk](newcomer-without-its-copy.md) | bound |
 |  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | bound |
 |  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | bound |
-|  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | bound |
-|  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | bound |
 |  | [Through the PostgreSQL proxy, an undeclared setting of hidden SQL ends with its transaction if you have said that all are declared](postgres-hidden-setting-is-not-declared.md) | bound |
 |  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | bound |
 |  | [Reads that you choose to leave unlocked, in PostgreSQL or Java, can see half of a transaction](postgres-unlocked-read-sees-half-a-commit.md) | bound |
-|  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | bound |
-|  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | bound |
-|  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | bound |
-|  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | bound |
 |  | [A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort](shared-helper-writes-after-an-abort.md) | bound |
-|  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | bound |
 | S4 | [A host that has missed several removals believes the removed keys](stale-host-believes-removed-keys.md) | bound |
 | G5 | [Three bad disks of four can lose a commit unnoticed](three-bad-disks-across-reboots.md) | bound |
-|  | [A group of five decides nothing while two of its hosts are down](three-of-five-replicas-wait.md) | bound |
 |  | [A sound log counts as lost if you put it back after starting the daemon on an old copy](true-log-after-a-backup.md) | bound |
-|  | [Two bad disks and a power loss can stall a group of four although all its hosts are back](two-bad-disks-beside-a-laggard.md) | bound |
-|  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | bound |
-|  | [A group of four whose machines reboot stays closed while half of the fleet is down](whole-group-waits-for-the-fleet.md) | bound |
 | S5 | [A server that lied about its own callers could keep their cycle at other servers standing](a-called-server-can-shield-a-cycle.md) | fixed |
 |  | [A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice.](abandoned-body-commits-twice.md) | fixed |
 |  | [`retire` after an interrupted restore left the name dead](abandoned-restore-blocks-its-name.md) | fixed |

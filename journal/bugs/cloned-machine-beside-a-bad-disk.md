@@ -1,5 +1,8 @@
 ---
-state: bound
+state: open
+kind: wrong answer
+note: >
+  Only in groups of four replicas, on machines that show no VM generation.
 ---
 # A cloned or rolled-back machine can lose a commit beside another bad disk
 
@@ -43,8 +46,12 @@ Nor would it close the gap. Give host 2 an old disk in B, and a plain reboot in 
 In a group of under six, a machine that was cloned or rolled back counts as two bad disks, so this case has three. Six replicas bear it.
 That harmless history has nothing in doubt, so a group could abort all new work in it and still keep the second promise. [A transaction in doubt](three-bad-disks-across-reboots.md#the-argument-with-a-transaction-in-doubt) closes that gap: let one be prepared on host 3 at T.
 
+## Why it is open
+The argument shows only that the first two promises conflict here. Everywhere else a group then waits, and here it loses the commit. The fix is that a replica which is not up to date hears all four.
+
 ## Tests
-`a_machine_that_goes_back_with_its_marker_counts_as_two_bad_disks_of_four` plays both sides of the bound. `six_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk` and the audit's `a_machine_of_six_goes_back_beside_an_empty_disk` hold six replicas to more.
+`a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.
+`six_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk` and the audit's `a_machine_of_six_goes_back_beside_an_empty_disk` hold six replicas to more.
 
 ## An independent check
 By reading, the proof holds for a machine that differs in nothing: promise 2 demands both a reboot and a lost log beside a silent host, and the loss needs no more than those two steps.

@@ -1,5 +1,8 @@
 ---
-state: bound
+state: open
+kind: wrong answer
+note: >
+  Such work never commits, and no owner sees it.
 ---
 # A handler on a rolled-back machine, or one that is called from there, can see half of a transaction
 
@@ -22,8 +25,12 @@ We built two steps for each call whose transaction has locks on another host. Th
 A cheaper form was tried later: a host hands a transaction a further call or reply only after a proof that began after that arrived, and the two proofs overlap. That is one round trip, where the first attempt took over two.
 Only the root's half was built. On 24 simulated hosts, with round trips and fsyncs of 1 ms, it raised p50 from 6.9 to 8.4 ms and p99 from 14 to 18 ms. Locks are held meanwhile, so hot keys lose capacity in step.
 
-## Why it is a bound
+## Why it was called a bound
 It could be fixed, at about a fifth more for every transaction. But no answer is wrong. What such a handler sees never commits, and never reaches an owner. What it does outside its transaction is guarded by `confirm`, which only the handlers that need it pay for.
 
+## Why it is open
+No mix may ever be visible, and a fix exists. A proof before each call is too dear, and leaves some mixes. Stamps on calls and commits left none in a model, and cost about 1%.
+
 ## Tests
+`a_handler_is_stopped_in_time_when_its_caller_is_rolled_back` is expected to fail.
 `a_handler_whose_caller_is_rolled_back_cannot_confirm_and_its_owner_is_shown_nothing` holds the bound. The audit's `no_handler_sees_a_mix` excuses a mix only on or below a reverted machine.

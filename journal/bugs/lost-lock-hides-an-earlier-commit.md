@@ -1,5 +1,8 @@
 ---
-state: bound
+state: open
+kind: wrong answer
+note: >
+  Its view is one consistent state, and it cannot commit.
 ---
 # An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts
 
@@ -18,8 +21,11 @@ We then built only the half that stores need, a proof of the root's log after ea
 
 The two commits and the owner's read share no message. So unless the reader asks, the first writer must wait until the owner's host has heard of the lost lock. Behind a cut that wait has no end, or rests on clocks.
 
-## Why it is a bound
+## Why it was called a bound
 *Act on what you have read only after `confirm` or the commit.* The view is one consistent state, and cannot commit. Behind a cut, the owner's host gets the same messages whether or not the lock stands. Every way out of a transaction that the SDKs control confirms first: the commit, an error of `transact`, and [an exception that leaves Python's `with` block](exception-leaves-a-with-block-unconfirmed.md).
 
+## Why it is open
+There is an argument that this breaks no promise: the view is a serial order, and the stale read ended before the commit that it missed was acknowledged. Nobody has checked that argument yet.
+
 ## Tests
-`an_owner_that_has_lost_a_lock_may_miss_an_earlier_commit_but_cannot_confirm` shows the bound.
+`an_owner_that_has_lost_a_lock_sees_commits_in_the_order_of_real_time` is expected to fail. `an_owner_that_has_lost_a_lock_cannot_confirm` passes.

@@ -1,5 +1,8 @@
 ---
-state: bound
+state: open
+kind: stall
+note: >
+  At 400 hosts, 9% of power losses need an operator.
 ---
 # After a power loss, one group without a majority keeps the stores of all busy hosts closed
 
@@ -20,7 +23,7 @@ That was not traced. Perhaps the fences are what lets such a host meet a witness
 In one history the silent group has committed a write to any key of the store, just before the power loss. In the other it has not. All disks in reach are the same in both, so a store that opened could lose that commit.
 `coordinator_log = false` avoids the wait.
 
-## Why it is a bound
+## Why it was called a bound
 Forcing each vote in its own group would end this wait. In the simulator, with 24 hosts and round trips and fsyncs of 1 ms, that took p50 from 6.9 to 11.6 ms, and fsyncs from 4.0 to 9.4 a transaction.
 That is too dear for a wait that loses nothing. [The guarantees](../../docs/guarantees.md#when-a-restart-waits) state it.
 
@@ -32,5 +35,8 @@ These are the odds for copysets of six, if hosts fail to boot independently:
 | 400 | 1% | 9% | 0.13% |
 | 400 | 2% | 31% | 1% |
 
+## Why it is open
+A fix exists, and only its cost is against it. It would deepen the jam on hot keys, so it waits for that to end.
+
 ## Tests
-`after_a_power_loss_a_store_waits_for_every_group` and `after_a_power_loss_a_store_opens_whole_once_every_group_is_back`. The audit's `a_restart_waits_for_nobody` is expected to fail.
+`after_a_power_loss_a_store_opens_without_a_dead_group` is expected to fail, and `after_a_power_loss_a_store_opens_whole_once_every_group_is_back` passes. The audit's `a_restart_waits_for_nobody` is expected to fail.

@@ -1,5 +1,6 @@
 ---
-state: bound
+state: open
+kind: stall
 ---
 # A replica may not rejoin after a second instance of its host has briefly run
 
@@ -15,6 +16,9 @@ Those three are a majority without the commit. That takes one old copy and one l
 
 ## The fix
 There is none without a word, by that proof. [The word and `disks_are_never_restored` now end the wait](outbid-guardian-ignores-the-word.md), and the judge excuses it only without that setting.
+
+## Why it is open
+A majority runs and does not decide, which breaks the second promise. The wait guards against a loss, and data comes first.
 
 ## Tests
 `a_guardian_that_a_dead_copy_has_outbid_serves_although_its_own_group_has_no_majority` is expected to fail.

@@ -1,5 +1,6 @@
 ---
-state: bound
+state: open
+kind: stall
 ---
 # With four replicas, a power loss that leaves one down stalls the other three
 
@@ -23,6 +24,9 @@ A, B and D hold the same bits in both, and get the same messages. If they go on 
 ## The fix
 There is none that keeps the data. The marker confines the wait to reboots. A site that never restores a disk can set `disks_are_never_restored`. [Six replicas](../replicas-by-counting.md) go on without one silent host, since
 a commit is then on four. So this bounds only smaller groups.
+
+## Why it is open
+A majority runs and does not decide, which breaks the second promise. The wait guards against a loss, and data comes first.
 
 ## Tests
 `a_majority_that_is_back_from_a_power_loss_decides_without_an_operator` is expected to fail. `a_fleet_that_lost_power_waits_for_a_host_that_stays_down_or_for_the_operator` and

@@ -1,5 +1,6 @@
 ---
-state: bound
+state: open
+kind: stall
 ---
 # With six replicas, a reboot beside two dead hosts stalls the group
 
@@ -15,6 +16,9 @@ The rebooted one is restored from a backup, and the fourth is rolled back with i
 
 ## The fix
 Three replicas that are up to date could vouch for the fourth, as they did before. That needs a census, since three others may have reopened the group, and it loses the commit in the history above. We kept the data.
+
+## Why it is open
+A majority runs and does not decide, which breaks the second promise. The wait guards against a loss, and data comes first.
 
 ## Tests
 `a_machine_may_reboot_while_two_of_six_hosts_are_down` is expected to fail. `a_lost_disk_beside_two_dead_hosts_is_rebuilt_on_the_operators_word` demands the way out.

@@ -1,5 +1,6 @@
 ---
-state: bound
+state: open
+kind: stall
 ---
 # With six replicas, a VM rollback beside a reboot can stall the group
 
@@ -14,6 +15,9 @@ The fifth guardian cannot tell its disk from a backup. If it was restored, it ma
 
 ## The fix
 None is safe: the six replicas hold the same bits in all three histories.
+
+## Why it is open
+A majority runs and does not decide, which breaks the second promise. The wait guards against a loss, and data comes first.
 
 ## Tests
 `six_replicas_open_by_themselves_beside_a_rollback_and_an_old_disk` is expected to fail.

@@ -1,5 +1,6 @@
 ---
-state: bound
+state: open
+kind: stall
 ---
 # A group of five decides nothing while two of its hosts are down
 
@@ -14,6 +15,9 @@ In a fleet that was made with `--replicas 5`, a group that has lost two members 
 ## The fix
 None exists without a generation. Three replicas whose two others are dead hold the same bits as a reverted ward and two laggards, whose two others have a commit. Data comes first.
 The wait ends when a host returns, or with `amalgam fleet reopen`. A setting once let five go by a majority, at the risk of a lost commit. It is gone.
+
+## Why it is open
+A majority runs and does not decide, which breaks the second promise. The wait guards against a loss, and data comes first.
 
 ## Tests
 `three_replicas_of_five_decide` is expected to fail. `a_group_of_five_is_reopened_from_three` passes.

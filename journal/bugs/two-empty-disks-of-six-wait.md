@@ -1,5 +1,6 @@
 ---
-state: bound
+state: open
+kind: stall
 ---
 # After a power loss, five of six replicas wait for the operator if two of them have empty disks
 
@@ -14,6 +15,9 @@ Only three of the answers come from a log. The group cannot rule out that those 
 ## The fix
 None is safe. The five that answer are two empty disks and three logs, of which two lag. Let a later commit reach the silent host, the two lost disks and the best of those logs, and restore that one from before it.
 The five then hold the same bits, and to open would lose the commit. That is two lost disks and an old one, which a group promises to survive.
+
+## Why it is open
+A majority runs and does not decide, which breaks the second promise. The wait guards against a loss, and data comes first.
 
 ## Tests
 The audit's `six_lose_two_disks_with_no_operator` is expected to fail.

@@ -1,5 +1,6 @@
 ---
-state: bound
+state: open
+kind: stall
 ---
 # A group of four whose machines reboot stays closed while half of the fleet is down
 
@@ -26,6 +27,9 @@ The four hold the same bits in both. If they open in the first, they serve stale
 
 Nor can a bare majority do. Let hosts 0 and 1 of five be cut off, hosts 2 and 3 reopen their group with host 4, and host 2 come back on a backup beside the first two. Those three hold the same bits as after a plain reboot of host 2.
 For the like reason one of the hosts that answer must be no member, if the fleet has two such.
+
+## Why it is open
+A majority runs and does not decide, which breaks the second promise. The wait guards against a loss, and data comes first.
 
 ## Tests
 `a_machine_may_reboot_while_a_bare_majority_of_an_odd_fleet_is_up` is expected to fail.

@@ -189,22 +189,24 @@ fn an_old_copy_whose_daemon_restarts_does_not_push_out_its_successor() {
     assert_eq!(world.runs[0], successor);
 }
 
-// Bound: journal/bugs/cloned-machine-beside-a-bad-disk.md
+fn is_rebuilt_without_the_commit(keeps_marker: bool) -> bool {
+    let mut world = open(0, 4);
+    let marker = world.process(1).replicas.marker();
+    let backups = crate::gate::commit_without_host_3(&mut world);
+    world.markers.extend(keeps_marker.then_some((1, marker)));
+    world.start_from(1, backups[1].clone());
+    world.start_from(2, MemoryStorage::new());
+    world.pass(ms(5000));
+    let mut reports = world.process(2).replicas.reports().into_iter();
+    reports.any(|it| it.roster.group == 0 && it.caught_up)
+}
+
+// Known issue: journal/bugs/cloned-machine-beside-a-bad-disk.md
 #[test]
-fn a_machine_that_goes_back_with_its_marker_counts_as_two_bad_disks_of_four() {
-    let is_rebuilt_without_the_commit = |keeps_marker: bool| {
-        let mut world = open(0, 4);
-        let marker = world.process(1).replicas.marker();
-        let backups = crate::gate::commit_without_host_3(&mut world);
-        world.markers.extend(keeps_marker.then_some((1, marker)));
-        world.start_from(1, backups[1].clone());
-        world.start_from(2, MemoryStorage::new());
-        world.pass(ms(5000));
-        let mut reports = world.process(2).replicas.reports().into_iter();
-        reports.any(|it| it.roster.group == 0 && it.caught_up)
-    };
+#[should_panic(expected = "stands: cloned-machine-beside-a-bad-disk")]
+fn a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk() {
     assert!(!is_rebuilt_without_the_commit(false), "two bad disks have lost a commit");
-    assert!(is_rebuilt_without_the_commit(true), "one lost disk beside a dead host waits");
+    assert!(!is_rebuilt_without_the_commit(true), "stands: cloned-machine-beside-a-bad-disk");
 }
 
 /// Its own later run holds the seat, and is dead. So it must not leave the host to that one.

@@ -126,9 +126,8 @@ fn a_host_whose_answers_queue_for_seconds_fails_its_work_and_takes_more_once_the
     stage.transact(owner, &[store]);
 }
 
-// A bound: journal/bugs/lost-lock-hides-an-earlier-commit.md
-#[test]
-fn an_owner_that_has_lost_a_lock_may_miss_an_earlier_commit_but_cannot_confirm() {
+/// An owner loses its lock on x. Others commit to x and then to y, and it reads y.
+fn read_after_a_lost_lock() -> (Scene, Result<(), Reason>) {
     let mut scene = Scene::having_read_x(Cast {
         servers: Servers::Plain,
         is_warm: true,
@@ -141,7 +140,20 @@ fn an_owner_that_has_lost_a_lock_may_miss_an_earlier_commit_but_cannot_confirm()
         scene.commit_at(owner, txn, &[server]);
     }
     scene.try_call(scene.txn, scene.reader, None, scene.y);
-    assert_eq!(scene.wait_for_return(scene.reader), Ok(()), "it sees the later commit");
+    let read = scene.wait_for_return(scene.reader);
+    (scene, read)
+}
+
+// Known issue: journal/bugs/lost-lock-hides-an-earlier-commit.md
+#[test]
+#[should_panic(expected = "stands: lost-lock-hides-an-earlier-commit")]
+fn an_owner_that_has_lost_a_lock_sees_commits_in_the_order_of_real_time() {
+    assert!(read_after_a_lost_lock().1.is_err(), "stands: lost-lock-hides-an-earlier-commit");
+}
+
+#[test]
+fn an_owner_that_has_lost_a_lock_cannot_confirm() {
+    let (mut scene, _) = read_after_a_lost_lock();
     scene.confirm(scene.reader, None);
     assert_eq!(scene.wait_for_return(scene.reader), Err(Reason::Failure));
 }

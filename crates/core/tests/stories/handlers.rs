@@ -946,7 +946,17 @@ fn a_handlers_confirmation_fails_if_it_may_have_read_what_a_forgotten_call_wrote
 const WARM_STORES: Cast =
     Cast { servers: Servers::StoresThatDie, is_warm: true, writes_y_first: false };
 
-// A bound: journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
+// Known issue: journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
+#[test]
+#[should_panic(expected = "a handler with the old x can read the new y")]
+fn a_handler_is_stopped_in_time_when_its_caller_is_rolled_back() {
+    let (mut scene, snapshot, ()) = twins(WARM_STORES, |_| ());
+    call_y_from_x(&mut scene, None, false);
+    scene.stage.set_back(4, snapshot);
+    scene.write();
+    scene.assert_stopped_in_time();
+}
+
 #[test]
 fn a_handler_whose_caller_is_rolled_back_cannot_confirm_and_its_owner_is_shown_nothing() {
     let (mut scene, snapshot, ()) = twins(WARM_STORES, |_| ());

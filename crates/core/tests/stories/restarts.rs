@@ -85,12 +85,12 @@ fn redo_that_was_never_forced_comes_back_in_the_order_of_its_locks() {
     }
 }
 
-// Bound: journal/bugs/one-dead-group-closes-all-stores.md
+// Known issue: journal/bugs/one-dead-group-closes-all-stores.md
 #[test]
-fn after_a_power_loss_a_store_waits_for_every_group() {
-    for is_caller in [false, true] {
-        assert!(!opens_without_host_8(is_caller));
-    }
+#[should_panic(expected = "stands: one-dead-group-closes-all-stores")]
+fn after_a_power_loss_a_store_opens_without_a_dead_group() {
+    let has_opened = [false, true].map(opens_without_host_8);
+    assert!(has_opened == [true; 2], "stands: one-dead-group-closes-all-stores");
 }
 
 #[test]

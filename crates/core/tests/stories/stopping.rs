@@ -54,9 +54,10 @@ fn a_store_opens_without_its_birth_group_after_all_hosts_have_stopped_under_load
     }
 }
 
-// Bound: journal/bugs/slow-shutdown-leaves-a-store-closed.md
+// Known issue: journal/bugs/slow-shutdown-leaves-a-store-closed.md
 #[test]
-fn a_store_waits_for_its_birth_group_after_hosts_have_stopped_seconds_apart() {
+#[should_panic(expected = "stands: slow-shutdown-leaves-a-store-closed")]
+fn a_store_opens_without_its_birth_group_after_hosts_have_stopped_seconds_apart() {
     let (mut stage, owner, store) = one_store();
     stage.readers.push(store);
     let txn = stage.work(owner, &[store], Vote::Recoverable);
@@ -79,8 +80,8 @@ fn a_store_waits_for_its_birth_group_after_hosts_have_stopped_seconds_apart() {
 
     stage.lose_power((0..4).chain(8..12));
     stage.pass_ms(5000);
-    assert!(!has_opened, "the store has opened although it is in doubt");
-    assert!(stage.attached(store).is_some());
+    assert!(has_opened || stage.attached(store).is_some(), "it stays closed for good");
+    assert!(has_opened, "stands: slow-shutdown-leaves-a-store-closed");
 }
 
 #[test]
