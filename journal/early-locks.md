@@ -120,3 +120,15 @@ The lock seems no longer to be the cause: tries fail while the host is away, and
 - Each of 14 planted bugs fails a story of the root or a test of the store.
 
 **One seed failed, by a fault of the new mix.** Each replacement of a machine multiplied its crowd of owners by four. With 18,000 of them, a record outgrew the simulator's segments of 2 KiB. A replaced machine now keeps its crowd.
+
+## Large values
+At first a value's size and pieces had locks of their own, and a plan that wrote any kept all its locks. That exception missed vetoed plans, and the readers ahead of an append.
+
+| option | verdict |
+| --- | --- |
+| Mend the exception in both places | Small, but the pieces' locks would still protect nothing, and each new rule on keys would have to remember them |
+| Pieces take no locks, and a plan that writes any keeps its key | It ends both bugs, and keeps a rule |
+| **Pieces take no locks, and pass on with their key** | Chosen. The traces keep passed writes in order of key, so a taker walks a value's pieces as it walks its own writes |
+
+A taker names only the last writer of a key, although it may see pieces of several. That is enough, since each of those has named the one before.
+`store/tests/serial.rs` checks the store against a serial model, with every operation and size, vetoes, timeouts, snapshots and cuts of the log.

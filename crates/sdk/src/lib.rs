@@ -57,6 +57,10 @@ pub use self::{
     token::{DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER},
 };
 
+/// A map by keys that clients choose. Its hash has a random seed, so that they cannot choose keys that collide.
+/// The simulator replays only if nothing depends on that seed, so never walk through such a map.
+type KeyMap<V, K = Bytes> = std::collections::HashMap<K, V>;
+
 /// Has the tests compile the guide's code.
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide.md")]

@@ -435,6 +435,10 @@ async def _commit_plan(tx: AsyncTransaction, calls: int, once: Once | None) -> C
         if (report := reports[plan]) and report.is_key_rejected:
             raise Rejected(str(veto)) from None
         raise
+    except (asyncio.CancelledError, OutcomeUnknown):
+        # The daemon would go on with its calls, and may count the deadline from later than we do.
+        tx._link.send(local.Cancel(txn=id_to_wire(plan)))
+        raise
     finally:
         tx._drop()
         report = reports.pop(plan)

@@ -37,6 +37,7 @@ impl Host {
             }
             Step::LastCalls(store, calls) => {
                 let (txn, count) = (calls[0].txn, calls.len());
+                txns.restore_deadline(txn);
                 let calls =
                     calls.into_iter().filter_map(|it| routes.resolve(cx, txns, planner, it));
                 let calls = Vec::from_iter(calls);
@@ -45,6 +46,7 @@ impl Host {
                 }
                 calls.into_iter().for_each(|call| self.make_call(planner, call, None));
             }
+            Step::ShortenDeadline(txn) => txns.shorten_deadline(cx.now, txn),
             Step::Fail(txn, abort) => txns.fail(&mut cx.for_txns(), txn, abort),
             Step::End(request) => {
                 let ended = txns.handle_request(&mut cx.for_txns(), planner, *request);

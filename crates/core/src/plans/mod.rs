@@ -44,6 +44,8 @@ pub(crate) enum Step {
     Call(Call),
     /// The calls that it has kept for the end, which all go to this store.
     LastCalls(ServerId, Vec<Call>),
+    /// Its calls so far have all replied, and it keeps their locks while it waits for something else.
+    ShortenDeadline(TxnId),
     Fail(TxnId, Abort),
     /// A Commit or a Cancel.
     End(Box<Request>),
@@ -110,12 +112,13 @@ impl Plans {
         };
         let Some(&number) = self.numbers.get(&txn) else { return false };
         let run = self.runs.get_mut(&number).expect("only a run has a number");
-        if !run.awaits_word_of(session) {
-            return false;
-        }
         match commit {
-            Some(tag) => run.handle_commit(tag, out, &mut self.steps),
-            None => run.cancel(&mut self.steps),
+            Some(tag) if run.awaits_word_of(session) => {
+                run.handle_commit(tag, out, &mut self.steps)
+            }
+            None if run.awaits_word_of(session) => run.cancel(&mut self.steps),
+            None if run.owes_outcome_to(session) => run.abandon(&mut self.steps),
+            _ => return false,
         }
         self.retire_if_over(number);
         true

@@ -154,6 +154,11 @@ impl Run {
         session == self.owner && self.exchange == Exchange::HasId
     }
 
+    /// Whether this session has asked it to commit, and has had no answer.
+    pub fn owes_outcome_to(&self, session: SessionId) -> bool {
+        session == self.owner && matches!(self.exchange, Exchange::AwaitsOutcome(_))
+    }
+
     pub fn is_over(&self) -> bool {
         self.exchange == Exchange::Over
     }
@@ -166,6 +171,16 @@ impl Run {
     pub fn cancel(&mut self, steps: &mut Steps) {
         self.end_by(Cancel { txn: self.txn() }, steps);
         self.exchange = Exchange::Over;
+    }
+
+    /// Its owner has asked to commit, and has then stopped waiting. It aborts unless it is decided, and that request
+    /// gets its answer either way. Its deadline alone would not do: this host counts it from when it read the begin.
+    pub fn abandon(&mut self, steps: &mut Steps) {
+        let abort = Abort::new(Reason::Requested, "its owner stopped waiting for it");
+        match self.stage {
+            Stage::Ending => self.push(Step::Fail(self.txn(), abort), steps),
+            _ => self.fail(abort, steps),
+        }
     }
 
     pub fn handle_notice(&mut self, tag: Tag, notice: Notice, out: &mut Outbox, steps: &mut Steps) {
@@ -235,6 +250,7 @@ impl Run {
                         out.count("plans_repeated");
                         self.reply_bytes = saved.iter().map(Bytes::len).sum();
                         (self.replies, self.stage) = (saved, Stage::Commit);
+                        self.push(Step::ShortenDeadline(self.txn()), steps);
                     }
                     Err(KeyError::Rejected(why)) => {
                         self.is_key_rejected = true;
@@ -289,15 +305,17 @@ impl Run {
                 }
                 Stage::Call(until)
             }
-            Stage::Call(_) if self.last.is_some() => Stage::Last,
-            Stage::Call(_) => Stage::Keep,
+            Stage::Call(_) => {
+                self.push(Step::ShortenDeadline(self.txn()), steps);
+                if self.last.is_some() { Stage::Last } else { Stage::Keep }
+            }
             // All who come after it at the hot lock would wait for its owner.
             Stage::Last if !matches!(self.exchange, Exchange::AwaitsOutcome(_)) => return false,
             Stage::Last => {
                 let Last { store, places } = self.last.take().expect("it has kept some calls");
                 let calls = places.into_iter().map(|place| self.take_call(place)).collect();
                 self.push(Step::LastCalls(store, calls), steps);
-                Stage::Keep
+                Stage::Call(self.calls.len())
             }
             Stage::Keep => match self.key.as_ref().map(|key| key.keep(&self.replies)) {
                 Some(Err(why)) => {

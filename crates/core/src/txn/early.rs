@@ -9,7 +9,7 @@
 //! | appends a decision only behind those of all who are ahead | it could last without theirs |
 //! | aborts a plan that has seen a write which aborts | it would commit on that write |
 //! | forces the decision even of one that only read | its owner would be shown a write that a power loss takes back |
-//! | tells of a veto only when those ahead have committed | an owner would hear "sold out" for a sale that is lost |
+//! | tells why a plan has aborted only when those ahead have committed | an owner would hear "sold out" for a sale that is lost |
 //! | holds a handler's own calls until the store has [settled](amalgam_wire::local::LocksKept) | other servers would see such writes |
 //! | interrupts the store as soon as such a plan stops | the next would see its write here, and not the one elsewhere |
 //! | keeps a store that has died closed until they have all ended | it would be in doubt about two writes of one key |
@@ -159,12 +159,15 @@ impl EarlyLocks {
     /// Whether its decision would come behind those of all who are ahead. If not, it is woken when that may be so.
     pub fn take_turn(&mut self, txn: TxnId) -> bool {
         let Some(plan) = self.plans.get(&txn) else { return true };
+        // Each of thousands of readers may wake it, so none is looked at twice once it is decided.
+        let readers = plan.readers.iter().rposition(|&it| self.is_open(it)).map_or(0, |at| at + 1);
         let must_wait = plan.writers.iter().any(|&it| self.is_open(it))
             && !planted!("taker-decides-first")
-            || plan.readers.iter().any(|&it| self.is_open(it))
-                && !planted!("writer-passes-an-early-reader")
+            || readers > 0 && !planted!("writer-passes-an-early-reader")
             || self.footing(txn) == Footing::Lost;
-        self.plans.get_mut(&txn).expect("it was just seen").awaits_turn = must_wait;
+        let plan = self.plans.get_mut(&txn).expect("it was just seen");
+        plan.readers.truncate(readers);
+        plan.awaits_turn = must_wait;
         !must_wait
     }
 

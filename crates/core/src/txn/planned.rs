@@ -8,7 +8,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use super::{Manager, branch::Branch, calls::Caller, early::misled};
-use crate::{SessionId, context::TxnContext, servers::ServerId};
+use crate::{SessionId, Time, context::TxnContext, servers::ServerId};
 
 impl Manager {
     /// Answers like a call, once the id is proved. Unlike a request to begin, this holds back none of the calls, and
@@ -22,6 +22,16 @@ impl Manager {
             Some(()) => {}
             None => caller.abort(cx, self.why_no_part(session, txn)),
         }
+    }
+
+    /// No handler of the plan is at work, so it must now be decided in time or make its last calls.
+    pub fn shorten_deadline(&mut self, now: Time, txn: TxnId) {
+        self.table.get_mut(txn).into_iter().for_each(|root| root.shorten_deadline(now));
+    }
+
+    /// The plan makes its last calls, which have all the time that its owner has given it.
+    pub fn restore_deadline(&mut self, txn: TxnId) {
+        self.table.get_mut(txn).into_iter().for_each(Branch::restore_deadline);
     }
 
     /// Which call of a plan has led to the outstanding call of this number, over any hops.

@@ -203,3 +203,67 @@ fn a_store_that_dies_starts_again_only_when_all_who_passed_its_locks_on_have_end
     assert_eq!(shop.stage.attached(hot), Some(Vec::new()));
     assert_eq!(shop.fate(second), Some(Ok(Outcome::Committed)));
 }
+
+#[test]
+fn no_abort_of_a_handler_reaches_its_owner_before_the_write_that_it_saw_has_committed() {
+    use Reason::*;
+    for reason in [Requested, Failure, Timeout, Overload, Conflict] {
+        for commits in [true, false] {
+            let mut shop = Shop::new();
+            let [first, second] = [(); 2].map(|()| shop.arrive(Vote::Recoverable));
+            let abort = Abort::new(reason, "sold out");
+            shop.answer(second, Answer::Aborted(abort), Vote::ReadOnly, behind(first));
+            shop.stage.pass_ms(100);
+            assert_eq!(shop.stage.next(second.owner), None);
+            if commits {
+                shop.sell(first, None)
+            } else {
+                shop.stop(first)
+            }
+            let abort = hears!(shop.stage, second.owner, Finished).abort.unwrap();
+            assert_eq!(abort.detail == "sold out", commits);
+            assert_eq!(abort.reason(), if commits { reason } else { Conflict });
+        }
+    }
+}
+
+#[test]
+fn a_veto_behind_a_slow_plan_is_told_as_a_veto_or_as_a_conflict_and_in_time() {
+    for (ms, reason) in [(2500, Reason::Vetoed), (4000, Reason::Conflict)] {
+        let mut shop = Shop::new();
+        let [first, second] = [(); 2].map(|()| shop.arrive(Vote::Recoverable));
+        shop.answer(second, Answer::Rejected("sold out".into()), Vote::ReadOnly, behind(first));
+        shop.stage.pass_ms(ms);
+        if reason == Reason::Vetoed {
+            shop.sell(first, None);
+        }
+        assert_eq!(shop.fate(second), Some(Err(reason)));
+    }
+}
+
+#[test]
+fn a_taker_waits_for_its_turn_for_less_than_five_seconds() {
+    let mut shop = Shop::new();
+    let [first, second, third] = [(); 3].map(|()| shop.arrive(Vote::Recoverable));
+    shop.sell(second, behind(first));
+    shop.sell(third, Some(Taken { writers: vec![], readers: vec![first.txn], ahead: 1 }));
+    shop.stage.pass_ms(4000);
+    assert_eq!(shop.fate(second), Some(Err(Reason::Conflict)));
+    assert_eq!(shop.fate(third), Some(Err(Reason::Timeout)));
+}
+
+#[test]
+fn a_plan_waits_only_briefly_for_its_owner_before_its_last_call_and_that_has_the_whole_timeout() {
+    let mut shop = Shop::new();
+    let buyer = shop.arrive(Vote::Recoverable);
+    shop.stage.pass_ms(8000);
+    shop.sell(buyer, None);
+    assert_eq!(shop.fate(buyer), Some(Ok(Outcome::Committed)));
+    assert!(shop.stage.ended(shop.cold));
+
+    let (_, Invoke { txn, call, .. }) = shop.begin();
+    shop.stage.offer(shop.cold, txn, Vote::Recoverable);
+    shop.stage.reply(shop.cold, call);
+    shop.stage.pass_ms(4000);
+    assert!(!shop.stage.ended(shop.cold));
+}

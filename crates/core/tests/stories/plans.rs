@@ -115,3 +115,60 @@ fn the_owner_hears_of_expired_results_although_their_store_refuses_only_at_the_c
     stage.pass_ms(1000);
     assert_eq!(stage.finished(owner), Err(Reason::Failure));
 }
+
+#[test]
+fn a_plan_that_its_owner_cancels_after_asking_to_commit_aborts_unless_it_is_decided() {
+    for is_decided in [false, true] {
+        let (mut stage, owner, stores) = start();
+        send_plan(&mut stage, owner);
+        let txn = proved_id(&mut stage, owner);
+        stage.ask(owner, Commit { tag: 2, txn });
+        write(&mut stage, stores[0], txn);
+        if is_decided {
+            stage.lose(|from, _, _| from == 0);
+            write(&mut stage, stores[1], txn);
+            hears!(stage, owner, PlanReport);
+        }
+        stage.ask(owner, Cancel { txn });
+        if is_decided {
+            stage.deliver_lost();
+        } else {
+            write(&mut stage, stores[1], txn);
+        }
+        let expected = if is_decided { Ok(Outcome::Committed) } else { Err(Reason::Requested) };
+        assert_eq!(stage.finished(owner), expected);
+    }
+}
+
+#[test]
+fn a_plan_whose_owner_is_busy_frees_its_locks_within_five_seconds_of_its_last_reply() {
+    let (mut stage, owner, stores) = start();
+    send_plan(&mut stage, owner);
+    let txn = proved_id(&mut stage, owner);
+    stores.into_iter().for_each(|store| write(&mut stage, store, txn));
+    stage.pass_ms(4000);
+    assert_eq!(stores.map(|store| stage.ended(store)), [false; 2]);
+    stage.ask(owner, Commit { tag: 2, txn });
+    hears!(stage, owner, PlanReport);
+    assert_eq!(stage.finished(owner), Err(Reason::Timeout));
+}
+
+#[test]
+fn a_plan_whose_key_cannot_be_saved_aborts_within_five_seconds_of_its_last_reply() {
+    let (mut stage, owner, [store, keys]) = start();
+    let key = PlanKey { host: 7, store: "store".into(), key: "k".into(), ..PlanKey::default() };
+    let calls = vec![PlannedCall { host: Some(6), service: "store".into(), payload: "".into() }];
+    let plan = Some(Plan { calls, key: Some(key) }.into());
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 20_000, plan, ..Begin::default() });
+    let txn = proved_id(&mut stage, owner);
+    stage.ask(owner, Commit { tag: 2, txn });
+    let call = hears!(stage, keys, Invoke).call;
+    let result = Answer::Reply(STORE_REPLY_PREFIX.into()).into();
+    stage.ask(keys, Reply { call, result, ..Reply::default() });
+    stage.pass_ms(6000);
+    write(&mut stage, store, txn);
+    hears!(stage, keys, Invoke);
+    stage.pass_ms(4000);
+    hears!(stage, owner, PlanReport);
+    assert_eq!(stage.finished(owner), Err(Reason::Timeout));
+}

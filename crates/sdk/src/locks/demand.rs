@@ -24,10 +24,13 @@
 //! Old retries, the *backlog*, have one place in every queue. So they never keep fresh work waiting for long,
 //! and fresh work never starves them.
 
-use std::{hash::BuildHasher, time::Duration};
+use std::{
+    hash::{BuildHasher, RandomState},
+    time::Duration,
+};
 
 use amalgam_wire::Marks;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 
 /// The cap is so many turns, or what the lock has lately served in this share of a period. To wait that long
 /// is quicker than to try again.
@@ -52,6 +55,8 @@ const EXCESS_MIN: usize = 32;
 #[derive(Debug, Default)]
 pub(super) struct Demand {
     keys: FxHashMap<u64, Key>,
+    /// Clients choose the keys, and two with one hash would share their cap.
+    hasher: RandomState,
     tidied_at: Duration,
     /// Until then, waiters may hold locks that others want.
     spreads_until: Duration,
@@ -103,7 +108,7 @@ impl Demand {
     /// The lock has gone to a waiter, and so many others still wait.
     pub fn note_handover(&mut self, key: &[u8], waiters: usize) {
         let new = || Key { is_convoy: waiters >= 2 * CAP_MIN, ..Key::default() };
-        let key = self.keys.entry(FxBuildHasher.hash_one(key)).or_insert_with(new);
+        let key = self.keys.entry(self.hasher.hash_one(key)).or_insert_with(new);
         key.is_recent = true;
         key.period.served += 1;
     }
@@ -122,13 +127,13 @@ impl Demand {
 
     /// Whether the newcomer that was just let in is paced, and its birth host should hold work back.
     pub fn take_is_over_cap(&mut self, key: &[u8]) -> bool {
-        let key = self.keys.get_mut(&FxBuildHasher.hash_one(key));
+        let key = self.keys.get_mut(&self.hasher.hash_one(key));
         key.is_some_and(|key| std::mem::take(&mut key.is_newcomer_over_cap))
     }
 
     /// How many turns of waiters keep this lock at work: those that it serves in a share of a period, and one at least.
     pub fn room(&self, key: &[u8]) -> usize {
-        self.keys.get(&FxBuildHasher.hash_one(key)).map_or(1, Key::room)
+        self.keys.get(&self.hasher.hash_one(key)).map_or(1, Key::room)
     }
 
     pub fn tidy(&mut self, now: Duration) {
@@ -143,7 +148,7 @@ impl Demand {
     pub fn turns_away(&mut self, now: Duration, key: &[u8], ahead: Ahead, marks: Marks) -> bool {
         let Ahead { turns, has_backlog, has_line, has_overdue } = ahead;
         let can_yield = marks.contains(Marks::CAN_YIELD);
-        let mut key = self.keys.get_mut(&FxBuildHasher.hash_one(key));
+        let mut key = self.keys.get_mut(&self.hasher.hash_one(key));
         key.iter_mut().for_each(|key| key.note_time(now));
         let room = key.as_deref().map_or(1, Key::room);
         if can_yield && marks.contains(Marks::INVITED) {

@@ -17,9 +17,9 @@ use std::{
 
 use amalgam_wire::{HostId, Marks, TxnId};
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 
 use super::{Mode, Rank};
+use crate::KeyMap;
 
 /// One who has been in line for this long is backlog. A key that keeps up with fresh work seldom needs as long.
 const FRESH: Duration = Duration::from_millis(500);
@@ -44,7 +44,7 @@ type Who = (u64, HostId);
 
 #[derive(Debug, Default)]
 pub(super) struct Lines {
-    lines: FxHashMap<Bytes, Line>,
+    lines: KeyMap<Line>,
     places: usize,
     /// The keys whose queues may have room now, and those that will when an invitation lapses.
     changed: Vec<Bytes>,

@@ -40,6 +40,7 @@ pub(super) struct Waiter {
     pub claim: Claim,
     pub ticket: Ticket,
     reported: bool,
+    is_capped: bool,
 }
 
 #[derive(Debug, Default)]
@@ -50,6 +51,8 @@ pub(super) struct Lock {
     queue: BTreeMap<Place, Waiter>,
     /// How many of those wait to add.
     adders: usize,
+    /// How many of them the cap does not count.
+    uncapped: usize,
     /// The place of the last of the backlog that joined.
     backlog: Option<Place>,
     /// The detector has a copy for as long as a reported wait lasts.
@@ -85,7 +88,7 @@ impl Lock {
             (ahead + 1, readers + usize::from(!waiter.claim.exclusive))
         });
         let ahead = if sharer.is_some() { ahead } else { self.queue.len() - self.adders };
-        Some(ahead - readers.saturating_sub(1) + of_adders)
+        Some((ahead - readers.saturating_sub(1) + of_adders).saturating_sub(self.uncapped))
     }
 
     /// The first few readers and writers in the queue.
@@ -109,7 +112,8 @@ impl Lock {
     pub fn weigh(&self, turns: usize, mode: Mode) -> usize {
         let has_adders =
             mode == Mode::Add || self.adders > 0 || self.holders.back().is_some_and(Claim::adds);
-        if has_adders { turns * SHARED_TURN + self.queue.len() / SHARERS_PER_TURN } else { turns }
+        let sharers = self.queue.len() - self.uncapped;
+        if has_adders { turns * SHARED_TURN + sharers / SHARERS_PER_TURN } else { turns }
     }
 
     pub fn waiters(&self) -> usize {
@@ -205,23 +209,31 @@ impl Lock {
     }
 
     /// Readers share a turn, which leaves more of a hot lock's time for writers.
-    pub fn enqueue(&mut self, mut claim: Claim, marks: Marks, ticket: Ticket) -> Place {
+    pub fn enqueue(
+        &mut self,
+        mut claim: Claim,
+        marks: Marks,
+        ticket: Ticket,
+        is_capped: bool,
+    ) -> Place {
         let own_turn = turn_of(Rank { age: claim.age, marks });
         let sharer = self.first_sharer(Mode::of(&claim));
         let turn = sharer.map_or(own_turn, |place| place.turn.min(own_turn));
         self.adders += usize::from(claim.adds());
+        self.uncapped += usize::from(!is_capped);
         claim.turn = Some(turn);
         let place = Place { standing: claim.standing(), turn, claim: claim.id };
         if marks.contains(Marks::BACKLOG) {
             self.backlog = Some(place);
         }
-        self.queue.insert(place, Waiter { claim, ticket, reported: false });
+        self.queue.insert(place, Waiter { claim, ticket, reported: false, is_capped });
         place
     }
 
     pub fn dequeue(&mut self, place: Place, reports: &mut Reports) {
         let Some(waiter) = self.queue.remove(&place) else { return };
         self.adders -= usize::from(waiter.claim.adds());
+        self.uncapped -= usize::from(!waiter.is_capped);
         if waiter.reported {
             self.end_reported_wait(reports);
             if let Some(copy) = &self.copy {
@@ -235,6 +247,7 @@ impl Lock {
         self.queue.values().next().filter(|head| self.fits(&head.claim))?;
         let (_, head) = self.queue.pop_first()?;
         self.adders -= usize::from(head.claim.adds());
+        self.uncapped -= usize::from(!head.is_capped);
         if head.reported {
             self.end_reported_wait(reports);
         }

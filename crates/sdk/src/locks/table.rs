@@ -1,7 +1,7 @@
 //! Shared, add and exclusive locks with fair queues, held until their transaction ends.
 
 use std::{
-    collections::{BTreeMap, VecDeque, hash_map::Entry},
+    collections::{BTreeMap, hash_map::Entry},
     time::Duration,
 };
 
@@ -19,6 +19,7 @@ use super::{
     lock::{Lock, Place},
     reports::Reports,
 };
+use crate::KeyMap;
 
 const TABLE: u32 = 0;
 /// So many of a shared lock's holders are looked at, to see whether one is stuck.
@@ -31,11 +32,12 @@ const HOLDERS_SEEN: usize = 4;
 /// very front: those in the queue wait for its shared hold anyway.
 #[derive(Debug)]
 pub struct LockTable {
-    locks: FxHashMap<Bytes, Lock>,
+    locks: KeyMap<Lock>,
     parties: FxHashMap<TxnId, Party>,
     /// Waits that are too young to report, by id, which is also the order in which they are due.
     young: BTreeMap<u64, YoungWait>,
-    grants: VecDeque<Grant>,
+    /// By ids that grow, so that those of one transaction can be taken out without a search.
+    grants: BTreeMap<u64, Grant>,
     /// Those that have got a lock since the table was last told the time.
     moved: Vec<TxnId>,
     demand: Demand,
@@ -53,9 +55,11 @@ struct Party {
     /// By the id of the claim, which is the order in which they began. One call may have very many.
     waits: BTreeMap<u64, Wait>,
     /// The claim with which it waits for each key.
-    claims: FxHashMap<Bytes, u64>,
+    claims: KeyMap<u64>,
     /// The key of each request that waits, followers too.
     keys: FxHashMap<Ticket, Bytes>,
+    /// The ids of its grants, whether or not they have been polled.
+    grants: Vec<u64>,
 }
 
 /// A transaction has one place in a queue, however often it asks.
@@ -75,6 +79,7 @@ struct Request {
     key: Bytes,
     mode: Mode,
     since: Duration,
+    is_capped: bool,
 }
 
 #[derive(Debug)]
@@ -94,10 +99,10 @@ impl LockTable {
     /// A table in which every lock is free.
     pub fn new() -> Self {
         Self {
-            locks: FxHashMap::default(),
+            locks: KeyMap::default(),
             parties: FxHashMap::default(),
             young: BTreeMap::new(),
-            grants: VecDeque::new(),
+            grants: BTreeMap::new(),
             moved: Vec::new(),
             demand: Demand::default(),
             lines: Lines::default(),
@@ -115,13 +120,31 @@ impl LockTable {
         key: Bytes,
         mode: Mode,
     ) -> Acquired {
+        let (ticket, rank) = (Ticket(self.next_id()), rank.into());
+        self.arrive(Request { ticket, txn, rank, key, mode, since: now, is_capped: true })
+    }
+
+    /// The same for one that is never [refused](Self::refusal). Any number of those may wait, so they must not keep
+    /// others out: they take no room in the queue, and pass nobody who is older.
+    pub(crate) fn acquire_uncapped(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        age: u64,
+        key: Bytes,
+        mode: Mode,
+    ) -> Acquired {
+        let (ticket, rank) = (Ticket(self.next_id()), age.into());
+        self.arrive(Request { ticket, txn, rank, key, mode, since: now, is_capped: false })
+    }
+
+    fn arrive(&mut self, request: Request) -> Acquired {
+        let Request { txn, rank, ref key, since: now, .. } = request;
         self.demand.tidy(now);
-        let ticket = Ticket(self.next_id());
-        let rank = rank.into();
-        if self.lines.has(&key) && self.held_by(txn, &key).is_none() {
-            self.lines.leave(now, &key, txn, rank.age);
+        if self.lines.has(key) && self.held_by(txn, key).is_none() {
+            self.lines.leave(now, key, txn, rank.age);
         }
-        let acquired = self.submit(Request { ticket, txn, rank, key, mode, since: now });
+        let acquired = self.submit(request);
         self.moved.push(txn);
         self.note_time(now);
         acquired
@@ -272,7 +295,7 @@ impl LockTable {
     /// Gives up everything that the transaction holds or awaits. None of its tickets is granted.
     pub fn release(&mut self, txn: TxnId) {
         let Some(party) = self.parties.remove(&txn) else { return };
-        self.grants.retain(|grant| grant.txn != txn);
+        party.grants.iter().for_each(|id| _ = self.grants.remove(id));
         for wait in party.waits.values() {
             self.leave_queue(wait);
         }
@@ -321,7 +344,7 @@ impl LockTable {
 
     /// The next request whose wait is over. Poll after [`Self::release`] and [`Self::cancel`].
     pub fn poll_grant(&mut self) -> Option<Grant> {
-        self.grants.pop_front()
+        self.grants.pop_first().map(|(_, grant)| grant)
     }
 
     /// Whether [`Self::poll_grant`] has one.
@@ -396,7 +419,8 @@ impl LockTable {
             let (key, due) = (request.key.clone(), request.since + REPORT_AFTER);
             let lock = self.locks.entry(key.clone()).or_default();
             let is_over_cap = self.demand.take_is_over_cap(&key).then_some(true);
-            let place = lock.enqueue(Claim { age, is_over_cap, ..claim }, marks, ticket);
+            let place =
+                lock.enqueue(Claim { age, is_over_cap, ..claim }, marks, ticket, request.is_capped);
             self.young.insert(claim.id, YoungWait { due, key: key.clone(), place });
             party.claims.insert(key.clone(), claim.id);
             party.waits.insert(claim.id, Wait { request, place, followers: BTreeMap::new() });
@@ -434,7 +458,7 @@ impl LockTable {
             let party = self.parties.entry(txn).or_default();
             if acquired == Acquired::Granted {
                 party.keys.remove(&ticket);
-                self.grants.push_back(Grant { txn, ticket });
+                self.note_grant(Grant { txn, ticket });
             } else if let Some(wait) = party.wait_for(&key)
                 && wait.followers.is_empty()
                 && !is_upgrade
@@ -482,7 +506,7 @@ impl LockTable {
         };
         let Claim { id, txn, .. } = waiter.claim;
         self.young.remove(&id);
-        self.grants.push_back(Grant { txn, ticket: waiter.ticket });
+        self.note_grant(Grant { txn, ticket: waiter.ticket });
         self.moved.push(txn);
         let party = self.parties.entry(txn).or_default();
         if waiter.claim.standing() == Standing::Queued {
@@ -492,6 +516,12 @@ impl LockTable {
             self.resubmit(wait.followers);
         }
         true
+    }
+
+    fn note_grant(&mut self, grant: Grant) {
+        let id = self.next_id();
+        self.grants.insert(id, grant);
+        self.parties.entry(grant.txn).or_default().grants.push(id);
     }
 
     fn obstacles(&self, wait: &Wait) -> impl Iterator<Item = &Claim> {

@@ -526,3 +526,14 @@ fn a_servers_own_lock_that_changes_hands_has_a_capped_queue() {
     (0..9).for_each(|_| waits.arrive(&KEY, Shared, plain));
     assert!(!waits.turns_away(START, &KEY, Marks::MAY_HOLD_LOCKS | Marks::CAN_YIELD));
 }
+
+#[test]
+fn keys_that_collide_under_the_hash_of_one_map_do_not_under_anothers() {
+    use std::hash::BuildHasher;
+
+    let [first, second] = [(); 2].map(|()| crate::KeyMap::<()>::default());
+    let bucket = |map: &crate::KeyMap<()>, key: &u32| map.hasher().hash_one(key.to_le_bytes()) % 256;
+    let colliding = (0..).filter(|key| bucket(&first, key) == 0).take(100);
+    let buckets = std::collections::BTreeSet::from_iter(colliding.map(|key| bucket(&second, &key)));
+    assert!(buckets.len() > 10);
+}

@@ -32,6 +32,8 @@ pub struct Transaction {
     /// What each heir gets.
     pub(super) timeout_ms: u32,
     deadline: Deadline,
+    /// It is a plan, whose calls go on after it has asked to commit.
+    is_plan: bool,
     is_given_up: bool,
 }
 
@@ -41,7 +43,8 @@ impl Transaction {
         let (has_plan, birth_host) = (begin.plan.is_some(), begin.birth_host);
         match link.ask(|tag| Begin { tag, ..begin }).await? {
             Notice::Begun(begun) => {
-                let txn = Self::new(&host.connection, link, begun, timeout_ms, deadline);
+                let mut txn = Self::new(&host.connection, link, begun, timeout_ms, deadline);
+                txn.is_plan = has_plan;
                 match begun.is_plan_proved {
                     None if has_plan => Err(Error::Refused(NO_PLANS.into())),
                     _ if birth_host.is_some_and(|it| it != begun.txn.birth) => {
@@ -78,7 +81,8 @@ impl Transaction {
     ) -> Self {
         let caller = Caller::for_owner(link, begun.txn, begun.age, deadline);
         caller.identity(|it| it.receipt = begun.receipt);
-        Self { caller, connection: connection.clone(), timeout_ms, deadline, is_given_up: false }
+        let connection = connection.clone();
+        Self { caller, connection, timeout_ms, deadline, is_plan: false, is_given_up: false }
     }
 
     /// No token of a hand-over is given, and no heir named, before the id is proved.
@@ -151,8 +155,11 @@ impl Transaction {
         if self.deadline.has_passed() {
             return Err(Deadline::error_of(self).await);
         }
-        self.is_given_up = true;
-        match self.deadline.bound(self.link.ask(request)).await {
+        // A plan that nobody waits for is cancelled, so that it starts no work after its owner's deadline.
+        self.is_given_up = !self.is_plan;
+        let answer = self.deadline.bound(self.link.ask(request)).await;
+        self.is_given_up |= answer.is_ok();
+        match answer {
             Ok(Notice::Finished(finished)) if finished.outcome() == Outcome::Aborted => {
                 Err(finished.abort.unwrap_or_default().into())
             }

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use amalgam_wire::TxnId;
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+
+use crate::KeyMap;
 
 use super::machine::HEAD_BYTES_MIN;
 
@@ -168,7 +169,7 @@ impl Pending {
 
 /// The pending adds to all counters.
 #[derive(Default)]
-pub(super) struct Escrow(FxHashMap<Bytes, Pending>);
+pub(super) struct Escrow(KeyMap<Pending>);
 
 impl Escrow {
     /// Whether the add can be accepted beside those that are pending, given the committed count.

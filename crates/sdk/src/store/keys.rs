@@ -33,6 +33,11 @@ impl Space {
     pub fn key(self, pieces: &[&[u8]]) -> Bytes {
         [&[RESERVED, &[self as u8]], pieces].concat().concat().into()
     }
+
+    /// The rest of a key, if it is of this space.
+    pub fn strip(self, key: &[u8]) -> Option<&[u8]> {
+        key.strip_prefix(RESERVED)?.strip_prefix(&[self as u8])
+    }
 }
 
 /// Where a range begins or ends.

@@ -94,3 +94,19 @@ async fn lost_replies_are_fetched_by_their_key_and_the_plan_has_committed_even_i
         assert_eq!(told.await.unwrap(), committed(1, is_saved.then_some("8")));
     }
 }
+
+#[tokio::test]
+async fn a_plan_that_is_dropped_after_its_request_to_commit_is_cancelled() {
+    let (stop, stopped) = oneshot::channel();
+    let client = async move |path| {
+        let (host, plan) = (Host::connect(path).await.unwrap(), Plan::new());
+        tokio::select! {
+            ended = host.run_plan(&plan) => panic!("{ended:?}"),
+            _ = stopped => std::future::pending::<()>().await,
+        }
+    };
+    let mut daemon = Daemon::start(client).await;
+    begin(&mut daemon, 1, true).await;
+    stop.send(()).unwrap();
+    assert_eq!(hears!(daemon, Cancel).txn, id(1));
+}

@@ -325,7 +325,7 @@ impl Branch {
     }
 
     fn advance_abort_at_root(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
-        if self.has_unsettled_veto(cx, shared) {
+        if self.must_withhold_abort(cx, shared) {
             return;
         }
         let State::Stopped(stop) = &mut self.state else { return };

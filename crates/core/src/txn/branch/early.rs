@@ -1,11 +1,10 @@
-//! What [early locks](crate::txn::early) ask of a root.
+//! What plans and their [early locks](crate::txn::early) ask of a root.
 
-use std::time::Duration;
+use amalgam_wire::{Abort, local::Interrupt};
 
-use amalgam_wire::{Abort, Reason, local::Interrupt};
-
-use super::{Branch, State};
+use super::{Branch, State, voting::VOTING_TIME};
 use crate::{
+    Time,
     context::TxnContext,
     servers::ServerId,
     txn::{
@@ -15,10 +14,20 @@ use crate::{
     },
 };
 
-/// Those ahead of a veto are about to be decided, so they take this long only if the log is in trouble.
-const VETO_PATIENCE: Duration = Duration::from_secs(1);
-
 impl Branch {
+    /// No handler of the plan is at work. Whatever it now waits for gets no more time than votes do.
+    pub fn shorten_deadline(&mut self, now: Time) {
+        if now + VOTING_TIME < self.deadline {
+            self.full_deadline.get_or_insert(self.deadline);
+            self.deadline = now + VOTING_TIME;
+        }
+    }
+
+    /// The plan has calls to make after all, and those may wait for locks.
+    pub fn restore_deadline(&mut self) {
+        self.deadline = self.full_deadline.take().unwrap_or(self.deadline);
+    }
+
     /// Whether nothing but the replies of this store stands between it and its decision.
     pub fn lacks_only(&self, cx: &TxnContext, store: ServerId) -> bool {
         let members = self.participant.members();
@@ -61,22 +70,21 @@ impl Branch {
         }
     }
 
-    /// Whether it has been vetoed for what it has seen of a write that is yet to commit. If that write is lost,
-    /// so is the veto.
-    pub(super) fn has_unsettled_veto(&mut self, cx: &TxnContext, shared: &Shared) -> bool {
+    /// Whether it has seen a write that is yet to commit. A handler chooses an abort's reason and its words, so any
+    /// abort may tell of that write. It stands only if the write commits, and is otherwise replaced.
+    pub(super) fn must_withhold_abort(&mut self, cx: &TxnContext, shared: &Shared) -> bool {
         let State::Stopped(stop) = &mut self.state else { return false };
-        if stop.abort().reason() != Reason::Vetoed || planted!("early-veto-is-told") {
-            return false;
-        }
-        let has_time = cx.now.since(stop.since()) < VETO_PATIENCE && not_open(cx).is_none();
         match shared.early.footing(self.txn) {
+            _ if planted!("early-veto-is-told") => {}
             Footing::Firm => {}
-            Footing::Undecided if has_time => return true,
-            Footing::Undecided => {
-                let detail = "its birth host could not commit the plans ahead of its veto";
+            Footing::Undecided if not_open(cx).is_some() => {
+                let detail = "its birth host could not commit the plans ahead of it";
                 stop.settle(Abort::lost(cx.config.host, detail));
             }
-            Footing::Lost => stop.settle(misled()),
+            Footing::Undecided if cx.now < self.deadline.min(stop.since() + VOTING_TIME) => {
+                return true;
+            }
+            Footing::Undecided | Footing::Lost => stop.settle(misled()),
         }
         false
     }

@@ -70,6 +70,8 @@ pub(super) struct Branch {
     /// Who began it, on its birth host.
     pub user: u32,
     deadline: Time,
+    /// The deadline that a plan had, before it was cut short to get the plan decided in time.
+    full_deadline: Option<Time>,
     arrived_at: Time,
     /// When it last made progress.
     moved_at: Time,
@@ -200,6 +202,7 @@ impl Branch {
             age,
             user: 0,
             deadline,
+            full_deadline: None,
             arrived_at: now,
             moved_at: now,
             state: State::Working,

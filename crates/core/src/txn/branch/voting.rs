@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// Whatever the deadline, the root gives up on votes in time to decide within 5 seconds.
-const VOTING_TIME: Duration = Duration::from_secs(3);
+pub(super) const VOTING_TIME: Duration = Duration::from_secs(3);
 /// Servers that keep calling each other as they vote would never be done.
 const ROUNDS_MAX: u32 = 64;
 

@@ -149,6 +149,10 @@ impl Branch {
         } else if is_overdue {
             let what = match self.is_late() {
                 true => "the votes did not come in time",
+                false if self.full_deadline.is_some() => {
+                    "the plan's calls had replied, but its owner, the store of its idempotency key \
+                     or a plan ahead of it did not answer in time"
+                }
                 false if self.chain.is_last_in_time() => {
                     "with its checkpoints, it has lasted for limits.transaction_s"
                 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, STORE_REQUEST_PREFIX, TxnId,
+    Abort, Reason, STORE_REQUEST_PREFIX, TxnId,
     store::{StoreReply, StoreRequest, store_request::Kind},
 };
 use bytes::Bytes;
@@ -171,13 +171,15 @@ impl Attempt<'_> {
     }
 
     /// Writes a reserved key that nobody else can have locked: it is new, or another key's lock covers it.
-    /// If somebody has after all, the transaction cannot commit.
-    pub(super) fn set_reserved(&mut self, key: Bytes, value: Option<Bytes>) {
-        match self.machine.locks.try_acquire(self.txn, key.clone(), Mode::Exclusive) {
-            true => self.machine.note_write(self.txn, &key, value),
-            false => self.machine.part(self.txn).doomed = true,
+    /// If somebody has after all, the transaction aborts.
+    pub(super) fn set_reserved(&mut self, key: Bytes, value: Option<Bytes>) -> Result<(), Stop> {
+        if !self.machine.locks.try_acquire(self.txn, key.clone(), Mode::Exclusive) {
+            let why = format!("another transaction has the store's own key {}", key.escape_ascii());
+            return Err(self.machine.part(self.txn).refuse(Abort::new(Reason::Conflict, why)));
         }
+        self.machine.note_write(self.txn, &key, value);
         self.has_changed = true;
+        Ok(())
     }
 
     pub(super) fn execute(&mut self, operation: Operation) -> Result<Option<Bytes>, Stop> {

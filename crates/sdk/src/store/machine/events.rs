@@ -9,7 +9,7 @@
 //!
 //! An event that its receiver could still lose is *held*: it stays, and a second key has its receipt.
 
-use std::{ops::Bound, time::Duration};
+use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
 use amalgam_wire::{
     Lsn, TxnId,
@@ -17,7 +17,6 @@ use amalgam_wire::{
 };
 use bytes::{Buf, Bytes};
 use itertools::Itertools;
-use rustc_hash::FxHashMap;
 
 use super::{Attempt, Machine, Stop, attempt::check_size};
 use crate::{
@@ -41,9 +40,9 @@ pub(super) struct Events {
     /// Above the first number of every event that was recovered.
     floor: Lsn,
     /// Who reads each topic, and until when.
-    claims: FxHashMap<String, (u64, Duration)>,
+    claims: BTreeMap<String, (u64, Duration)>,
     /// For each topic, a key below which all events are held. It only saves a fetch the walk over them.
-    held_below: FxHashMap<String, Bytes>,
+    held_below: BTreeMap<String, Bytes>,
 }
 
 /// What the keys of one topic begin with.
@@ -121,8 +120,7 @@ impl Attempt<'_> {
         let numbers = [writer.next().max(events.floor), events.serial];
         key.extend(numbers.map(u64::to_be_bytes).as_flattened());
         put_txn(&mut key, self.txn);
-        self.set_reserved(key.into(), Some(event.clone()));
-        Ok(())
+        self.set_reserved(key.into(), Some(event.clone()))
     }
 
     /// The oldest committed events. It takes no lock, so it holds up no publisher.
@@ -174,8 +172,7 @@ impl Attempt<'_> {
         for (key, _) in &writes {
             self.machine.lock(self.now, self.txn, key, Mode::Exclusive)?;
         }
-        writes.into_iter().for_each(|(key, value)| self.set_reserved(key, value));
-        Ok(())
+        writes.into_iter().try_for_each(|(key, value)| self.set_reserved(key, value))
     }
 
     fn claim(&mut self, request: &Acknowledge) -> Result<(), Stop> {

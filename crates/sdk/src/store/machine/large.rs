@@ -2,7 +2,7 @@
 //!
 //! The key itself holds the value's *head*. The rest is in *pieces* under reserved keys: the key's length
 //! (4 bytes), the key, and the offset at which the piece ends (8). The same without an offset holds the
-//! value's size. All numbers are big-endian. The key's lock covers them all.
+//! value's size. All numbers are big-endian. They take no locks, since the key's covers them all.
 //!
 //! So an append logs only its own bytes, and redo and checkpoints see only ordinary entries.
 
@@ -16,7 +16,7 @@ use super::{
 use crate::{
     flows::Origin,
     locks::{Keys, Mode},
-    store::{ENTRY_BYTES_MAX, keys::Space, values::Value},
+    store::{ENTRY_BYTES_MAX, Writes, keys::Space, values::Value},
 };
 
 /// The most that a value may hold.
@@ -67,7 +67,7 @@ impl Attempt<'_> {
             let keys = self.machine.visible(self.txn, &prefix).map(|(key, _)| key);
             let keys: Vec<_> =
                 keys.take_while(|it| it.starts_with(&prefix)).map(Bytes::copy_from_slice).collect();
-            keys.into_iter().for_each(|key| self.set_reserved(key, None));
+            keys.iter().for_each(|key| self.machine.note_write(self.txn, key, None));
         }
         match value {
             Some(value) if is_large => self.extend(key, &[], 0, value.clone()),
@@ -129,14 +129,12 @@ impl Attempt<'_> {
             self.machine.note_write(self.txn, key, Some([head, &more].concat().into()));
         }
         if !bytes.is_empty() {
-            self.set_reserved(
-                size_key(key),
-                Some(Bytes::copy_from_slice(&(size as u64).to_be_bytes())),
-            );
+            let size = Bytes::copy_from_slice(&(size as u64).to_be_bytes());
+            self.machine.note_write(self.txn, &size_key(key), Some(size));
         }
         while !bytes.is_empty() {
             let piece = bytes.split_to(bytes.len().min(PIECE_BYTES_MAX));
-            self.set_reserved(piece_key(key, size - bytes.len()), Some(piece));
+            self.machine.note_write(self.txn, &piece_key(key, size - bytes.len()), Some(piece));
         }
     }
 }
@@ -179,10 +177,23 @@ impl Machine {
     }
 }
 
-/// The key whose lock covers this one, if this one holds a value's size.
-pub(super) fn owner_of(key: &Bytes) -> Option<Bytes> {
-    let mut rest = key.strip_prefix(&Space::Piece.key(&[])[..])?;
-    (rest.get_u32() as usize == rest.len()).then(|| key.slice_ref(rest))
+/// The keys whose locks cover these writes, each once. Whoever writes a piece also writes the value's size.
+pub(super) fn locks_for(writes: &Writes) -> impl Iterator<Item = Bytes> {
+    writes.keys().filter_map(|key| {
+        let Some(mut rest) = Space::Piece.strip(key) else { return Some(key.clone()) };
+        let is_size = rest.get_u32() as usize == rest.len();
+        (is_size && !writes.contains_key(rest)).then(|| key.slice_ref(rest))
+    })
+}
+
+/// The writes that this key's lock covers.
+pub(super) fn covered_by<'a>(
+    writes: &'a Writes,
+    key: &[u8],
+) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> + use<'a> {
+    let prefix = size_key(key);
+    let pieces = writes.range(prefix.clone()..).take_while(move |(it, _)| it.starts_with(&prefix));
+    writes.get_key_value(key).into_iter().chain(pieces)
 }
 
 fn size_key(key: &[u8]) -> Bytes {

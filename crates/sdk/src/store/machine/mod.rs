@@ -11,6 +11,7 @@ mod results;
 mod scans;
 mod snapshots;
 mod start;
+mod traces;
 mod twins;
 
 use std::{
@@ -32,14 +33,8 @@ pub use self::{
     scans::{Cursor, Page},
 };
 use self::{
-    events::Events,
-    further_waits::FurtherWaits,
-    large::owner_of,
-    overlaps::Overlaps,
-    passing::{Passage, Traces},
-    results::Results,
-    scans::Ranges,
-    snapshots::Snapshots,
+    events::Events, further_waits::FurtherWaits, large::locks_for, overlaps::Overlaps,
+    passing::Passage, results::Results, scans::Ranges, snapshots::Snapshots, traces::Traces,
     twins::Twins,
 };
 use super::{
@@ -294,7 +289,8 @@ impl Machine {
         part.passage.iter_mut().for_each(|it| it.has_offered = true);
         // Recovery gives an adder only the lock that adders share.
         let only_added = |key: &&Bytes| self.locks.held_by(txn, key) == Some(Mode::Add);
-        let logged = part.writes.len() + part.counters.iter().filter(only_added).count();
+        let logged =
+            locks_for(&part.writes).count() + part.counters.iter().filter(only_added).count();
         let locks_are_logged = self.locks.held(txn) == logged || planted!("read-locks-logged");
         let (vote, has_waited) = (part.vote(self.durability), part.has_waited);
         Some(Offer { vote, locks_are_logged, has_waited })

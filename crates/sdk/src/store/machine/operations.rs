@@ -193,7 +193,10 @@ impl Machine {
         if !is_spared && let Some(abort) = self.locks.refusal(now, txn, part.rank, key, mode) {
             return Err(part.turn_away(&abort.detail));
         }
-        let acquired = self.locks.acquire(now, txn, part.rank, key.clone(), mode);
+        let acquired = match is_spared {
+            true => self.locks.acquire_uncapped(now, txn, part.rank.age, key.clone(), mode),
+            false => self.locks.acquire(now, txn, part.rank, key.clone(), mode),
+        };
         self.further_waits.note_change();
         if acquired != Acquired::Granted {
             (part.has_waited, part.ahead) = (true, part.ahead.max(self.locks.waiters(key)));

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Attempt, Hurdle, Machine, Stop};
 use crate::{
+    KeyMap,
     flows::RACE,
     locks::{Keys, Mode, Turn},
     store::{Addition, KeyRange, counters::count_of},
@@ -37,9 +38,9 @@ pub(super) enum Sight {
 #[derive(Default)]
 pub(super) struct Overlaps {
     changes: u64,
-    changed: FxHashMap<Bytes, Change>,
+    changed: KeyMap<Change>,
     /// When each call has last had each sight of each key.
-    read: FxHashMap<(u64, Bytes), [Option<u64>; 4]>,
+    read: KeyMap<[Option<u64>; 4], (u64, Bytes)>,
     /// The same for the pages of its scans.
     scanned: FxHashMap<u64, Vec<(KeyRange, u64)>>,
 }

@@ -1,6 +1,6 @@
 //! Early locks: a plan's last calls pass their locks on as they return.
 //!
-//! The locks then leave the table, and a *trace* stays on each key until the End. Whoever gets such a lock next meets
+//! The locks then leave the table, and a [*trace*](super::traces) stays on each key until the End. Whoever gets such a lock next meets
 //! those traces. Another plan's last call is a *taker*: it goes on at once, and sees the latest write among them. Anybody
 //! else waits, with the lock, until they are gone. Those who left them wait for no lock, so no detector need know.
 //!
@@ -10,36 +10,15 @@
 //! A plan that fails or is interrupted *withdraws* its writes. Takers no longer see them, and those who have are misled
 //! and must abort. Everybody else still waits for its End, since a rollback of the machine could yet make it commit.
 
-use std::collections::VecDeque;
-
 use amalgam_wire::{
     Abort, Answer, Reason, TxnId,
     local::{Invoke, LocksKept, Taken},
 };
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Hurdle, Machine, Step};
-use crate::{
-    locks::Mode,
-    store::keys::{RESERVED, Space},
-};
-
-#[derive(Default)]
-pub(super) struct Traces {
-    /// In the order in which each key's lock was passed on.
-    by_key: FxHashMap<Bytes, VecDeque<Trace>>,
-    /// Those that wait for some of them to go.
-    waiters: Vec<TxnId>,
-}
-
-struct Trace {
-    txn: TxnId,
-    /// What it has written, if anything.
-    write: Option<Option<Bytes>>,
-    is_withdrawn: bool,
-}
+use super::{Hurdle, Machine, Step, large::locks_for, traces::Trail};
+use crate::{locks::Mode, store::keys::RESERVED};
 
 /// What a plan's part has of early locks.
 #[derive(Default)]
@@ -53,8 +32,7 @@ pub(super) struct Passage {
     /// Those whose writes it has seen, until they have committed, and those who have seen its own.
     writers: SmallVec<[TxnId; 2]>,
     takers: SmallVec<[TxnId; 2]>,
-    /// The keys on which it has left traces.
-    keys: Vec<Bytes>,
+    trail: Trail,
     is_withdrawn: bool,
     is_misled: bool,
     /// A handler reaches beyond the store, and the daemon waits to hear that the writers have committed.
@@ -85,28 +63,6 @@ impl Passage {
     }
 }
 
-impl Traces {
-    fn on(&self, key: &[u8]) -> Option<&VecDeque<Trace>> {
-        if self.by_key.is_empty() { None } else { self.by_key.get(key) }
-    }
-
-    fn last_write(&self, key: &[u8]) -> Option<&Trace> {
-        self.on(key)?.iter().rfind(|it| it.write.is_some() && !it.is_withdrawn)
-    }
-
-    /// The value that a taker sees, unless that is the committed one.
-    pub fn value(&self, key: &[u8]) -> Option<&Option<Bytes>> {
-        self.last_write(key)?.write.as_ref()
-    }
-
-    /// Whether any keeps an ordinary transaction from using the key in this mode.
-    pub fn conflict_with(&self, key: &[u8], mode: Mode) -> bool {
-        let counts = |it: &&Trace| !(it.is_withdrawn && planted!("withdrawn-key-is-free"));
-        let mut traces = self.on(key).into_iter().flatten().filter(counts);
-        traces.any(|it| mode != Mode::Shared || it.write.is_some())
-    }
-}
-
 impl Machine {
     /// Follows [`Self::offer`] for every Reply, and gives its `taken`.
     /// After the last of a plan's last calls, their locks go to whoever waits for them.
@@ -125,11 +81,9 @@ impl Machine {
         let writers = passage.writers.to_vec();
         let is_last = passage.unanswered == 0 && passage.may_take();
         let mut readers = Vec::new();
-        for traces in part.writes.keys().filter_map(|key| self.traces.on(key)) {
-            let since_write = traces.iter().rev().filter(|it| !it.is_withdrawn);
-            readers.extend(since_write.take_while(|it| it.write.is_none()).map(|it| it.txn));
-        }
-        if !matches!(answer, Answer::Reply(_)) || part.doomed {
+        if matches!(answer, Answer::Reply(_)) && !part.doomed {
+            locks_for(&part.writes).for_each(|key| readers.extend(self.traces.last_readers(&key)));
+        } else {
             self.withdraw_writes(txn);
         }
         if is_last {
@@ -152,8 +106,11 @@ impl Machine {
         key: &Bytes,
         mode: Mode,
     ) -> Result<(), Step<T>> {
-        let Some(traces) = self.traces.on(key) else { return Ok(()) };
-        let (ahead, writer) = (traces.len(), self.traces.last_write(key).map(|it| it.txn));
+        let ahead = self.traces.count(key);
+        if ahead == 0 {
+            return Ok(());
+        }
+        let writer = self.traces.last_writer(key);
         // An election may have voided the writer's decision, and would not void this one's.
         let is_of_its_term =
             writer.is_none_or(|it| it.term == txn.term || planted!("lock-passes-between-terms"));
@@ -185,9 +142,7 @@ impl Machine {
             return Ok(());
         }
         self.part(txn).has_waited = true;
-        if !self.traces.waiters.contains(&txn) {
-            self.traces.waiters.push(txn);
-        }
+        self.traces.wait(key, txn);
         Err(Step::Wait(Hurdle::Commits(txn)))
     }
 
@@ -202,25 +157,21 @@ impl Machine {
         }
     }
 
-    /// The store's own keys stay locked, and so do counters and ranges. The pieces of a large value keep all.
+    /// The store's own keys stay locked, and so do counters and ranges.
     fn leave_traces(&mut self, txn: TxnId) {
         let part = self.parts.get_mut(&txn).expect("it has just replied");
         let passage = part.passage.as_mut().expect("it has made last calls");
-        let pieces = Space::Piece.key(&[]);
-        let has_pieces = (part.writes.range(pieces.clone()..).next())
-            .is_some_and(|(key, _)| key.starts_with(&pieces));
         // A replay goes by the order of the log, and an offer has put all this redo before the next writer's.
-        if !passage.is_withdrawn && (has_pieces || !passage.has_offered) {
+        if !passage.is_withdrawn && !passage.has_offered {
             return passage.leave = Leave::Over;
         }
         passage.leave = Leave::Used;
-        passage.keys = self.locks.give_up(txn, |key, mode| {
+        let keys = self.locks.give_up(txn, |key, mode| {
             mode != Mode::Add && !key.starts_with(RESERVED) && !part.counters.contains(key)
         });
-        for key in &passage.keys {
-            let is_withdrawn = passage.is_withdrawn && !planted!("interrupted-call-passes-on");
-            let trace = Trace { txn, write: part.writes.get(key).cloned(), is_withdrawn };
-            self.traces.by_key.entry(key.clone()).or_default().push_back(trace);
+        passage.trail = self.traces.leave(txn, keys, &part.writes);
+        if passage.is_withdrawn && !planted!("interrupted-call-passes-on") {
+            self.traces.withdraw(&mut passage.trail);
         }
         self.further_waits.note_change();
     }
@@ -234,13 +185,7 @@ impl Machine {
             passage.is_misled |= next != txn;
             part.doomed |= next != txn;
             if !std::mem::replace(&mut passage.is_withdrawn, true) {
-                for key in &passage.keys {
-                    let traces = self.traces.by_key.get_mut(key).expect("it has left one");
-                    traces
-                        .iter_mut()
-                        .filter(|it| it.txn == next)
-                        .for_each(|it| it.is_withdrawn = true);
-                }
+                self.traces.withdraw(&mut passage.trail);
                 if !planted!("takers-of-a-withdrawn-write-go-on") {
                     failed.extend(passage.takers.drain(..));
                 }
@@ -277,18 +222,11 @@ impl Machine {
         let Some(passage) = self.parts.get_mut(&txn).and_then(|it| it.passage.take()) else {
             return;
         };
-        for key in &passage.keys {
-            let traces = self.traces.by_key.get_mut(key).expect("it has left one");
-            traces.remove(traces.iter().position(|it| it.txn == txn).expect("it has left one"));
-            if traces.is_empty() {
-                self.traces.by_key.remove(key);
-            }
-        }
+        self.cleared.extend(self.traces.remove(passage.trail).into_iter().map(Hurdle::Commits));
         for taker in passage.takers {
             self.passage(taker).into_iter().for_each(|it| it.writers.retain(|it| *it != txn));
             self.settle_if_due(taker);
         }
-        self.cleared.extend(self.traces.waiters.drain(..).map(Hurdle::Commits));
     }
 
     fn passage(&mut self, txn: TxnId) -> Option<&mut Passage> {

@@ -113,25 +113,24 @@ impl Attempt<'_> {
         self.prepare_to_write()?;
         self.machine.part(self.txn).allow_new_lock()?;
         if let Some((former, _)) = former {
-            self.set_reserved(Space::Expiry.key(&[&former[..TIME_BYTES], key]), None);
+            self.set_reserved(Space::Expiry.key(&[&former[..TIME_BYTES], key]), None)?;
         }
         let (expiry, saved_ms) =
             (unix_ms.saturating_add(*keep_ms).to_be_bytes(), self.running_ms());
         let expires_ms = saved_ms.saturating_add(*keep_ms);
         let note = Note { saved_ms, expires_ms, user, encoding: keep.encoding };
         let row = [&expiry[..], fingerprint, result].concat();
-        self.set_reserved(Space::Result.key(&[key]), Some(row.into()));
-        self.set_reserved(Space::Expiry.key(&[&expiry, key]), Some(note.encode_to_vec().into()));
-        self.sweep(unix_ms);
-        Ok(())
+        self.set_reserved(Space::Result.key(&[key]), Some(row.into()))?;
+        self.set_reserved(Space::Expiry.key(&[&expiry, key]), Some(note.encode_to_vec().into()))?;
+        self.sweep(unix_ms)
     }
 
     pub(super) fn delete_expired(&mut self, unix_ms: u64) -> Result<StoreReply, Stop> {
         self.prepare_to_write()?;
         self.machine.part(self.txn).allow_new_lock()?;
-        self.sweep(unix_ms);
+        self.sweep(unix_ms)?;
         let has_expired = Some(self.has_changed);
-        self.note_time();
+        self.note_time()?;
         Ok(StoreReply { has_expired, ..StoreReply::default() })
     }
 
@@ -139,15 +138,16 @@ impl Attempt<'_> {
         self.machine.results.noted_ms + CLOCK_INTERVAL_MS <= self.running_ms()
     }
 
-    fn note_time(&mut self) {
+    fn note_time(&mut self) -> Result<(), Stop> {
         let key = Space::Clock.key(&[]);
         if self.is_time_unnoted()
             && self.machine.locks.try_acquire(self.txn, key.clone(), Mode::Exclusive)
         {
             let note = Note { saved_ms: self.running_ms(), ..Note::default() };
             self.machine.results.noted_ms = note.saved_ms;
-            self.set_reserved(key, Some(note.encode_to_vec().into()));
+            self.set_reserved(key, Some(note.encode_to_vec().into()))?;
         }
+        Ok(())
     }
 
     fn lock_result(&mut self, request: &FindResult) -> Result<Option<(Bytes, Note)>, Stop> {
@@ -197,7 +197,7 @@ impl Attempt<'_> {
     }
 
     /// It never waits. Each transaction goes on where the last one stopped, since that still has its locks.
-    fn sweep(&mut self, unix_ms: u64) {
+    fn sweep(&mut self, unix_ms: u64) -> Result<(), Stop> {
         let mut due = self.due(&self.machine.results.next_expiry, unix_ms);
         let (mut swept, mut bytes) = (Vec::new(), 0);
         for (key, has_expired) in due.by_ref().take(SWEPT_MAX) {
@@ -216,10 +216,11 @@ impl Attempt<'_> {
             if locks.held_by(self.txn, &row).is_none()
                 && locks.try_acquire(self.txn, row.clone(), Mode::Exclusive)
             {
-                self.set_reserved(row, None);
-                self.set_reserved(expiry, None);
+                self.set_reserved(row, None)?;
+                self.set_reserved(expiry, None)?;
             }
         }
+        Ok(())
     }
 }
 

@@ -233,7 +233,7 @@ impl Machine {
         before.chain(after).take_while(|(key, _)| range.ends_after(key))
     }
 
-    /// The keys from `from` on that are committed, with their values, or that the transaction has changed, with none.
+    /// The keys from `from` on that are committed, with their values, or that the transaction or a plan ahead has changed, with none.
     pub(super) fn visible<'a>(
         &'a self,
         txn: TxnId,
@@ -241,8 +241,10 @@ impl Machine {
     ) -> impl Iterator<Item = (&'a [u8], Option<Value<'a>>)> + use<'a> {
         let part = &self.parts[&txn];
         let onwards = (std::ops::Bound::Included(from), std::ops::Bound::Unbounded);
-        let writes = self.snapshots.version(txn).map_or(&part.writes, |it| it.differences());
-        let written = writes.range::<[u8], _>(onwards).map(|(key, _)| key);
+        let version = self.snapshots.version(txn);
+        let writes = version.map_or(&part.writes, |it| it.differences());
+        let passed = version.is_none().then(|| self.traces.keys_from(from)).into_iter().flatten();
+        let written = writes.range::<[u8], _>(onwards).map(|(key, _)| key).merge(passed);
         let changed = written.merge(part.counters.range::<[u8], _>(onwards)).dedup();
         let both =
             self.values.walk(from).merge_join_by(changed, |(key, _), own| key.cmp(&&own[..]));

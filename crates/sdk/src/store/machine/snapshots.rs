@@ -9,7 +9,9 @@
 //! From the pause on, every commit first saves what it replaces in each snapshot's [`Version`].
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -19,15 +21,16 @@ use amalgam_wire::{
     store::{Entry, Pause, Read, Resume, StoreReply},
 };
 use bytes::Bytes;
+use itertools::Itertools;
 
 use super::{Attempt, Hurdle, Machine, Operation, Part, Step, Stop};
 use crate::{
     locks::Mode,
     snapshot::{BYTES_MAX, OPEN_MAX, PAUSE_MAX, StoreName},
     store::{
-        KeyRange,
+        KeyRange, Values,
         values::Value,
-        version::{Commit, Version},
+        version::{Commit, Replaced, Version},
     },
 };
 
@@ -56,7 +59,7 @@ struct Snapshot {
     /// Those of them that have not ended, and may still be included.
     awaited: BTreeSet<TxnId>,
     /// What the others have committed, in order.
-    commits: Vec<(TxnId, Commit)>,
+    commits: Vec<(TxnId, Arc<Commit>)>,
     /// Those that have inherited the locks of an awaited writer, and have not ended.
     heirs: BTreeSet<TxnId>,
 }
@@ -94,7 +97,7 @@ impl Snapshot {
         if self.stage == Stage::Settling && self.awaited.is_empty() {
             self.stage = Stage::Open;
             let mut commits = std::mem::take(&mut self.commits).into_iter();
-            if let Err(error) = commits.try_for_each(|(_, commit)| self.version.include(commit)) {
+            if let Err(error) = commits.try_for_each(|(_, commit)| self.version.include(&commit)) {
                 self.lose(Reason::Conflict, format!("the snapshot lacks a counter: {error}"));
             }
         }
@@ -132,16 +135,38 @@ impl Snapshots {
         }
     }
 
-    fn keep_within_memory(&mut self) {
-        while self.all.values().map(|it| it.version.bytes()).sum::<usize>() > self.bytes_max {
-            let why = format!(
-                "the snapshot is too old: {:?} has changed so much since it began that the earlier \
-                 values pass the limit of {} MiB; read less in one snapshot, or when less is written",
-                self.store,
-                self.bytes_max >> 20
-            );
-            let largest = self.all.values_mut().max_by_key(|it| it.version.bytes());
-            largest.expect("some have bytes").lose(Reason::Overload, why);
+    /// A commit is about to change these keys. The snapshots that have no room for their values are lost first.
+    fn keep<'a>(&mut self, values: &Values, keys: impl Iterator<Item = &'a Bytes>) {
+        if !self.all.values().any(Snapshot::keeps_version) {
+            return;
+        }
+        // A version that has some of the keys already keeps older values, which may be far smaller.
+        let has_none = self.all.values().all(|it| it.version.bytes() == 0);
+        let replaced =
+            Replaced::new(values, keys, if has_none { self.bytes_max } else { usize::MAX });
+        self.make_room(|it| replaced.as_ref().map_or(usize::MAX, |new| it.bytes_with(new)));
+        for snapshot in self.all.values_mut().filter(|it| it.keeps_version()) {
+            snapshot.version.keep(replaced.as_ref().expect("there was room for it"));
+        }
+    }
+
+    /// Loses the largest, until the others fit with the sizes that they are about to have.
+    fn make_room(&mut self, bytes_of: impl Fn(&Version) -> usize) {
+        let keepers = self.all.values_mut().filter(|it| it.keeps_version());
+        let mut keepers = Vec::from_iter(keepers.map(|it| (bytes_of(&it.version), it)));
+        keepers.sort_by_key(|(bytes, _)| *bytes);
+        let mut total = 0_usize;
+        for (bytes, snapshot) in keepers {
+            total = total.saturating_add(bytes);
+            if total > self.bytes_max {
+                let why = format!(
+                    "the snapshot is too old: {:?} has changed so much since it began that the earlier \
+                     values pass the limit of {} MiB; read less in one snapshot, or when less is written",
+                    self.store,
+                    self.bytes_max >> 20
+                );
+                snapshot.lose(Reason::Overload, why);
+            }
         }
     }
 }
@@ -204,20 +229,23 @@ impl Machine {
         let opening = count_opening(&self.snapshots);
         self.snapshots.all.remove(&txn);
         self.snapshots.paused.remove(&txn);
+        if committed {
+            let keys = part.counters.iter().merge(part.writes.keys()).dedup();
+            self.snapshots.keep(&self.values, keys);
+        }
+        let commit = LazyCell::new(|| {
+            let sum = |key: &Bytes| Some((key.clone(), self.escrow.sum(key, txn)?));
+            let adds = part.counters.iter().filter_map(sum).collect();
+            Arc::new(Commit { adds, writes: part.writes.clone() })
+        });
         for snapshot in self.snapshots.all.values_mut().filter(|it| it.keeps_version()) {
-            if committed {
-                let keys = part.counters.iter().chain(part.writes.keys());
-                keys.for_each(|key| snapshot.version.keep(&self.values, key));
-            }
             if snapshot.awaited.remove(&txn) && committed {
-                let sum = |key: &Bytes| Some((key.clone(), self.escrow.sum(key, txn)?));
-                let adds = part.counters.iter().filter_map(sum).collect();
-                snapshot.commits.push((txn, Commit { adds, writes: part.writes.clone() }));
+                snapshot.commits.push((txn, Arc::clone(&commit)));
             }
             snapshot.heirs.remove(&txn);
             snapshot.open_if_settled();
         }
-        self.snapshots.keep_within_memory();
+        self.snapshots.make_room(Version::bytes);
         if count_opening(&self.snapshots) < opening {
             self.wake_for_snapshots();
         }

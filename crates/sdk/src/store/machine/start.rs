@@ -5,7 +5,7 @@ use amalgam_wire::{
     local::{Attached, Bookmark, Preview, Previewed, Ready, Request, Scan, Scanned},
 };
 
-use super::{Machine, Part, Phase, owner_of};
+use super::{Machine, Part, Phase, locks_for};
 use crate::{
     Error, Result,
     locks::Mode,
@@ -134,8 +134,8 @@ impl Machine {
 
     /// Read locks need not come back: a transaction that has voted reads nothing new.
     fn restore(&mut self, txn: TxnId, InDoubt { writes, adds, records }: InDoubt) -> Result<()> {
-        let owners: Vec<_> = writes.keys().filter_map(owner_of).collect();
-        let written = writes.keys().chain(&owners).map(|key| (key, Mode::Exclusive));
+        let mut claimed = Vec::from_iter(locks_for(&writes));
+        let written = claimed.iter().map(|key| (key, Mode::Exclusive));
         if !written.chain(adds.keys().map(|key| (key, Mode::Add))).all(|(key, mode)| {
             planted!("locks-not-retaken") || self.locks.try_acquire(txn, key.clone(), mode)
         }) {
@@ -146,7 +146,7 @@ impl Machine {
         let growth_bytes =
             writes.iter().map(|(key, value)| entry_bytes(key.len(), value.as_deref())).sum();
         self.growth_bytes += growth_bytes;
-        let claimed = writes.keys().chain(adds.keys()).cloned().chain(owners).collect();
+        claimed.extend(adds.keys().cloned());
         let part = Part {
             writes,
             claimed,

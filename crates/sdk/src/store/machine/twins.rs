@@ -4,10 +4,11 @@
 //! and must then be read again before it is overwritten.
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+
+use crate::KeyMap;
 
 #[derive(Default)]
-pub(super) struct Twins(FxHashMap<Bytes, Key>);
+pub(super) struct Twins(KeyMap<Key>);
 
 #[derive(Default)]
 struct Key {

@@ -9,6 +9,7 @@ mod overlaps;
 mod passing;
 mod results;
 mod scans;
+mod serial;
 mod snapshots;
 
 use std::{collections::BTreeSet, time::Duration};

@@ -1,7 +1,7 @@
 //! Early locks: who sees a write that was passed on, and who waits for its end.
 
 use amalgam_wire::{
-    Abort, Answer,
+    Abort, Answer, Marks,
     local::{Interrupt, KeepLocks, LocksKept, Taken},
 };
 
@@ -21,12 +21,34 @@ fn is_misled(step: Step) -> bool {
 
 impl Rig {
     /// The key "a" has the value 0.
-    fn with_a() -> Self {
+    pub(super) fn with_a() -> Self {
         let machine = Machine::new("store", Durability::Recoverable.with_early_locks());
         let mut rig = Self { machine, ..Self::new(Durability::Recoverable) };
         rig.serve_requests();
         rig.commit(100, &put("a", 0, 1));
         rig
+    }
+
+    fn with_large_a() -> Self {
+        let mut rig = Self::with_a();
+        rig.commit(101, &put("a", 0, 5000));
+        rig
+    }
+
+    fn last<T>(&mut self, txn: u64, step: impl FnOnce(&mut Attempt) -> T) -> T {
+        if !self.machine.transactions().any(|it| it == id(txn)) {
+            let passes_after = Some(1);
+            self.tell(Invoke { txn: id(txn), call: txn, passes_after, ..Invoke::default() });
+        }
+        step(&mut self.machine.attempt(self.now, id(txn), txn))
+    }
+
+    fn append_last(&mut self, txn: u64, byte: u8) {
+        self.last(txn, |it| it.append(&"a".into(), &vec![byte].into())).unwrap();
+    }
+
+    fn large_a(&mut self, txn: u64) -> Bytes {
+        self.last(txn, |it| it.get(&"a".into(), Mode::Shared)).unwrap().unwrap()
     }
 
     fn call_last(&mut self, txn: u64, operation: &Operation) -> Step {
@@ -174,13 +196,79 @@ fn scans_adds_and_checkpoints_see_no_write_that_was_passed_on() {
 }
 
 #[test]
-fn a_large_value_keeps_its_lock() {
-    let mut rig = Rig::with_a();
-    rig.tell(Invoke { txn: id(1), call: 1, passes_after: Some(1), ..Invoke::default() });
-    let bytes = Bytes::from(vec![1; 10_000]);
-    rig.machine.attempt(rig.now, id(1), 1).append(&"a".into(), &bytes).unwrap();
+fn a_taker_sees_the_pieces_of_a_large_value_and_names_those_ahead_of_its_append() {
+    let mut rig = Rig::with_large_a();
+    rig.append_last(1, 1);
     rig.reply(1);
-    assert!(matches!(rig.call_last(2, &get("a")), Step::Wait(Hurdle::Lock(..))));
+    assert_eq!(rig.large_a(2), [vec![0; 5000], vec![1]].concat());
+    assert_eq!(rig.reply(2).writers, [id(1)]);
+    rig.append_last(3, 3);
+    assert_eq!(rig.reply(3), Taken { writers: vec![id(1)], readers: vec![id(2)], ahead: 2 });
+    assert_eq!(rig.run(4, &get("a")), waits(4));
+    (1..=4).for_each(|txn| rig.end(txn, txn < 4));
+    assert_eq!(rig.restarted().large_a(5), [vec![0; 5000], vec![1, 3]].concat());
+}
+
+#[test]
+fn a_vetoed_append_leaves_nothing_in_the_way_of_the_next_append_or_put() {
+    let mut rig = Rig::with_large_a();
+    rig.append_last(1, 1);
+    rig.answer_last(1, Answer::Aborted(Abort::new(Reason::Vetoed, "sold out")));
+    rig.append_last(2, 2);
+    assert_eq!(rig.large_a(2), [vec![0; 5000], vec![2]].concat());
+    assert_eq!(rig.machine.offer(id(2)).map(|it| it.vote), Some(Vote::Recoverable));
+    rig.reply(2);
+    let value = Bytes::from(vec![3; 4096]);
+    rig.last(3, |it| it.put(&"a".into(), Some(&value))).unwrap();
+    assert_eq!(rig.large_a(3), value);
+}
+
+#[test]
+fn the_end_of_a_plan_wakes_only_those_whom_it_has_kept_waiting() {
+    let mut rig = Rig::with_a();
+    (1..=3).for_each(|txn| _ = rig.pass(txn, &put("a", 1, 1)));
+    rig.pass(4, &put("b", 1, 1));
+    assert_eq!([5, 6].map(|txn| rig.run(txn, &get("a"))), [waits(5), waits(6)]);
+    for txn in [4, 1, 2] {
+        rig.end(txn, true);
+        assert_eq!(rig.machine.poll_cleared(), None);
+    }
+    rig.end(3, true);
+    let woken = Vec::from_iter(std::iter::from_fn(|| rig.machine.poll_cleared()));
+    assert_eq!(woken, [5, 6].map(|txn| Hurdle::Commits(id(txn))));
+}
+
+#[test]
+fn a_queue_of_plans_neither_turns_an_ordinary_call_away_nor_passes_it() {
+    let (mut rig, write) = (Rig::with_a(), put("a", 1, 1));
+    let call = |rig: &mut Rig, txn, marks: Marks, passes_after| {
+        let marks = marks.into();
+        rig.tell(Invoke {
+            txn: id(txn),
+            call: txn,
+            age: txn,
+            marks,
+            passes_after,
+            ..Invoke::default()
+        });
+        rig.again(txn, &write)
+    };
+    (1..=50).for_each(|txn| _ = call(&mut rig, txn, Marks::WAITED, Some(1)));
+    let Step::Wait(hurdle) = call(&mut rig, 51, Marks::CAN_YIELD, None) else { panic!("refused") };
+    (52..=99).for_each(|txn| _ = call(&mut rig, txn, Marks::WAITED, Some(1)));
+    (1..=50).for_each(|txn| rig.end(txn, false));
+    assert_eq!(rig.machine.poll_cleared(), Some(hurdle));
+}
+
+#[test]
+fn a_write_to_a_reserved_key_that_another_has_locked_is_an_error() {
+    let mut rig = Rig::with_a();
+    let publish = |rig: &mut Rig| rig.attempt(2, |it| it.publish("t", &"event".into()));
+    let mut key = keys::Space::Event.key(&[&[1], b"t"]).to_vec();
+    key.extend([rig.log.len() as u64, 1].map(u64::to_be_bytes).as_flattened());
+    batch::put_txn(&mut key, id(2));
+    assert_eq!(rig.run(1, &Operation::Read(key.into(), Mode::Shared)), Step::Done(None));
+    assert!(matches!(publish(&mut rig), Err(Stop::Aborted(it)) if it.reason() == Reason::Conflict));
 }
 
 #[test]

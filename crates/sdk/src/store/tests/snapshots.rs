@@ -30,12 +30,12 @@ impl Rig {
     }
 
     /// Gives the writers.
-    fn pause(&mut self, txn: u64) -> Vec<u64> {
+    pub(super) fn pause(&mut self, txn: u64) -> Vec<u64> {
         let reply = self.ask_for_snapshot(txn, Kind::Pause(Pause { round: 1, ms: 50 }));
         reply.unwrap().writers.iter().map(|it| it.sequence).collect()
     }
 
-    fn resume(&mut self, txn: u64, included: &[u64]) -> Result<bool, Stop> {
+    pub(super) fn resume(&mut self, txn: u64, included: &[u64]) -> Result<bool, Stop> {
         let resume = Resume { round: 1, included: included.iter().copied().map(id).collect() };
         self.ask_for_snapshot(txn, Kind::Resume(resume)).map(|it| it.is_open())
     }
@@ -178,4 +178,24 @@ fn an_heirs_heir_that_first_writes_as_it_votes_ends_the_snapshot_too() {
     assert!(
         matches!(rig.read_in_snapshot("a"), Step::Aborted(it) if it.reason() == Reason::Conflict)
     );
+}
+
+#[test]
+fn a_commit_copies_old_values_only_for_the_snapshots_that_then_fit() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    rig.machine = rig.machine.with_snapshot_bytes(700);
+    rig.commit(1, &put("a", 1, 200));
+    for snapshot in SNAPSHOT..SNAPSHOT + 64 {
+        rig.pause(snapshot);
+        assert_eq!(rig.resume(snapshot, &[]), Ok(true));
+    }
+    rig.commit(2, &put("a", 2, 1));
+    let reads = (SNAPSHOT..SNAPSHOT + 64).map(|it| rig.machine.execute(rig.now, id(it), &get("a")));
+    let kept = Vec::from_iter(reads.filter_map(|step| match step {
+        Step::Done(value) => value,
+        Step::Aborted(abort) if abort.reason() == Reason::Overload => None,
+        other => panic!("{other:?}"),
+    }));
+    assert_eq!(kept, [vec![1; 200], vec![1; 200]]);
+    assert_eq!(kept[0].as_ptr(), kept[1].as_ptr(), "they share one copy");
 }
