@@ -304,6 +304,14 @@ impl LockTable {
         }
     }
 
+    /// Gives up so many of the locks of a transaction that has ended, and waits for none.
+    pub(crate) fn release_some(&mut self, txn: TxnId, count: usize) {
+        let Some(Party { held, .. }) = self.parties.get_mut(&txn) else { return };
+        for key in held.split_off(held.len().saturating_sub(count)) {
+            self.let_go(txn, key);
+        }
+    }
+
     /// Gives up one lock before the transaction's end, which is safe only if nothing was read or
     /// changed under it. False, and nothing happens, if the transaction also waits for that key.
     pub fn give_back(&mut self, txn: TxnId, key: &Bytes) -> bool {

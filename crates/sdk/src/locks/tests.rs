@@ -532,7 +532,8 @@ fn keys_that_collide_under_the_hash_of_one_map_do_not_under_anothers() {
     use std::hash::BuildHasher;
 
     let [first, second] = [(); 2].map(|()| crate::KeyMap::<()>::default());
-    let bucket = |map: &crate::KeyMap<()>, key: &u32| map.hasher().hash_one(key.to_le_bytes()) % 256;
+    let bucket =
+        |map: &crate::KeyMap<()>, key: &u32| map.hasher().hash_one(key.to_le_bytes()) % 256;
     let colliding = (0..).filter(|key| bucket(&first, key) == 0).take(100);
     let buckets = std::collections::BTreeSet::from_iter(colliding.map(|key| bucket(&second, &key)));
     assert!(buckets.len() > 10);

@@ -1,6 +1,7 @@
 //! All of the store's logic, with no I/O and no clock.
 
 mod attempt;
+mod endings;
 mod events;
 mod further_waits;
 mod large;
@@ -33,16 +34,15 @@ pub use self::{
     scans::{Cursor, Page},
 };
 use self::{
-    events::Events, further_waits::FurtherWaits, large::locks_for, overlaps::Overlaps,
-    passing::Passage, results::Results, scans::Ranges, snapshots::Snapshots, traces::Traces,
-    twins::Twins,
+    endings::Endings, events::Events, further_waits::FurtherWaits, large::locks_for,
+    overlaps::Overlaps, passing::Passage, results::Results, scans::Ranges, snapshots::Snapshots,
+    traces::Traces, twins::Twins,
 };
 use super::{
     Durability, Options, Values, Writes,
     bookmarks::Bookmarks,
-    counters::{Escrow, plus},
+    counters::Escrow,
     recovery::Recovery,
-    values::Value,
     writer::{Redo, TAG, Turn, Writer},
 };
 use crate::{
@@ -85,7 +85,7 @@ pub enum Hurdle {
     Call(TxnId, u64),
     /// A snapshot that is being opened. Several operations may wait for the same.
     Snapshot(TxnId),
-    /// The ends of those who have passed a lock on early.
+    /// The ends of those who have passed a lock on early, or of a large transaction whose heir it is.
     Commits(TxnId),
 }
 
@@ -127,6 +127,7 @@ pub struct Machine {
     further_waits: FurtherWaits,
     results: Results,
     events: Events,
+    endings: Endings,
     snapshots: Snapshots,
     writer: Writer,
     bookmarks: Bookmarks,
@@ -183,6 +184,10 @@ struct Part {
     voted: bool,
     /// It broke a rule, whether or not its handler passed that on.
     doomed: bool,
+    /// It has ended, and is being [cleared up](endings).
+    is_ending: bool,
+    /// So is the transaction whose locks it has inherited.
+    awaits_predecessor: bool,
     has_waited: bool,
     /// The most others that it has met at one lock, since its last reply.
     ahead: usize,
@@ -229,6 +234,7 @@ impl Machine {
             further_waits: FurtherWaits::default(),
             results: Results::default(),
             events: Events::default(),
+            endings: Endings::default(),
             snapshots: Snapshots::new(name),
             writer: Writer::default(),
             bookmarks: Bookmarks::default(),
@@ -264,7 +270,7 @@ impl Machine {
                 self.withdraw_writes(interrupt.txn);
             }
             Notice::KeepLocks(keep) => self.keep_locks(keep.txn),
-            Notice::End(end) => self.end(end.txn, end.committed),
+            Notice::End(end) => self.end(end.txn, end.committed, None),
             Notice::Bequeath(bequest) => self.bequeath(bequest),
             Notice::Forced(_) => self.writer.handle_forced(&mut self.requests),
             Notice::CheckpointWanted(_) => match &mut self.phase {
@@ -322,6 +328,7 @@ impl Machine {
             self.results.serving_since.get_or_insert(now);
         }
         self.end_pauses_that_are_due(now);
+        self.end_slice_if_due(now);
         while let Some((txn, call)) = self.order.poll_woken(now) {
             self.cleared.push_back(Hurdle::Call(txn, call));
         }
@@ -332,12 +339,13 @@ impl Machine {
         })
     }
 
-    /// When [`Self::poll_request`] will have a wait to report or to end.
+    /// When [`Self::poll_request`] will have a wait to report or to end, or more of a large transaction to clear up.
     pub fn wake_at(&self) -> Option<Duration> {
         [self.locks.wake_at(), self.further_waits.wake_at(&self.ranges), self.order.wake_at()]
             .into_iter()
             .flatten()
             .chain(self.snapshots.wake_at())
+            .chain(self.endings.wake_at())
             .min()
     }
 
@@ -395,6 +403,7 @@ impl Machine {
     }
 
     fn join(&mut self, invoke: &Invoke) {
+        self.finish_ending(invoke.txn);
         let part = self.parts.entry(invoke.txn).or_default();
         part.rank = Rank { age: invoke.age, marks: invoke.marks.into() };
         if invoke.late && !std::mem::replace(&mut part.has_late_calls, true) {
@@ -414,12 +423,13 @@ impl Machine {
     }
 
     fn vote(&mut self, txn: TxnId, keep_locks: bool) {
+        self.finish_ending(txn);
         let part = self.parts.entry(txn).or_default();
         (part.late, part.voted) = (true, true);
         let vote = part.vote(self.durability);
         match vote {
             Vote::ReadOnly if keep_locks && !planted!("reader-lets-go-at-checkpoint") => {}
-            Vote::Abort | Vote::ReadOnly => self.end(txn, false),
+            Vote::Abort | Vote::ReadOnly => self.end(txn, false, None),
             _ => {
                 while !part.redo.unwritten.is_empty() {
                     self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
@@ -429,36 +439,8 @@ impl Machine {
         self.requests.push_back(Ballot { txn, vote: vote.into() }.into());
     }
 
-    fn end(&mut self, txn: TxnId, committed: bool) {
-        self.remove_traces(txn, committed);
-        let Some(part) = self.parts.remove(&txn) else { return };
-        self.tell_snapshots_of_end(txn, &part, committed);
-        self.growth_bytes -= part.growth_bytes;
-        for key in part.counters {
-            let sum = self.escrow.take(&key, txn).expect("it is in escrow");
-            if committed {
-                let value =
-                    plus(self.values.get(&key), sum).expect("it was a counter, and is locked");
-                self.bookmarks.note_change(&self.values, &key);
-                self.values.set(&key, Some(Value::Shared(&value)));
-            }
-        }
-        if committed {
-            for (key, value) in part.writes {
-                self.writer.note_commit(&key);
-                self.bookmarks.note_change(&self.values, &key);
-                self.values.set(&key, value.as_ref().map(Value::Shared));
-            }
-        }
-        self.writer.retire(&part.redo);
-        self.bookmarks.note_end(part.redo.records.len(), part.redo.written_bytes);
-        self.ranges.release(txn, part.claimed);
-        self.further_waits.release(txn);
-        self.locks.release(txn);
-        self.order.forget(txn);
-    }
-
     fn bequeath(&mut self, &Bequeath { txn, committed, heir }: &Bequeath) {
+        self.finish_ending(txn);
         // A flow may have read before the checkpoint, and write after it.
         let flows = self.parts.get_mut(&txn).map(|it| std::mem::take(&mut it.flows));
         self.parts.entry(heir).or_default().flows = flows.unwrap_or_default();
@@ -469,11 +451,11 @@ impl Machine {
             claimed.iter().flatten().for_each(|key| self.note_claim(heir, key));
         }
         self.snapshots.note_bequest(txn, heir);
-        self.end(txn, committed);
+        self.end(txn, committed, Some(heir));
     }
 
     fn give_turn(&mut self) {
-        if self.bookmarks.wants_force() && self.writer.is_idle() {
+        if self.bookmarks.wants_force() && self.writer.is_idle() && self.endings.is_empty() {
             self.writer.want_turn(Turn::Bookmark);
         }
         while let Some(turn) = self.writer.poll_turn() {
@@ -483,7 +465,9 @@ impl Machine {
                     self.writer.write_chunk(&self.values, &self.escrow, &mut self.requests)
                 }
                 Turn::Transaction(txn) => {
-                    let Some(part) = self.parts.get_mut(&txn) else { continue };
+                    let Some(part) = self.parts.get_mut(&txn).filter(|it| !it.is_ending) else {
+                        continue;
+                    };
                     self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
                     if part.redo.backlog_bytes() > 0 {
                         self.writer.want_turn(turn);
@@ -492,7 +476,7 @@ impl Machine {
                 }
             }
             self.writer.force(&mut self.requests);
-            if self.bookmarks.are_given {
+            if self.bookmarks.are_given && self.endings.is_empty() {
                 self.bookmarks.expect(self.place());
             }
         }

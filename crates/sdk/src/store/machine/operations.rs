@@ -33,10 +33,13 @@ impl Machine {
         if self.snapshots.is_one(txn) {
             return self.execute_in_snapshot(txn, operation);
         }
+        if let Err(step) = self.admit(txn, is_write) {
+            return step;
+        }
         if mode == Mode::Shared && self.ranges.covers(txn, key) {
             return Step::Done(self.read(txn, key));
         }
-        let locked = self.admit(txn, is_write).and_then(|()| self.lock(now, txn, key, mode));
+        let locked = self.lock(now, txn, key, mode);
         if let Err(step) = locked.and_then(|()| self.take_or_await(txn, key, mode)) {
             return step;
         }
@@ -113,8 +116,9 @@ impl Machine {
     }
 
     pub(super) fn admit<T>(&mut self, txn: TxnId, is_write: bool) -> Result<(), Step<T>> {
-        match self.parts.get_mut(&txn) {
+        match self.parts.get_mut(&txn).filter(|it| !it.is_ending) {
             None => Err(Step::Aborted(Abort::new(Reason::Vetoed, "it has let go of this store"))),
+            Some(part) if part.awaits_predecessor => Err(Step::Wait(Hurdle::Commits(txn))),
             Some(part) if part.is_displaced => Err(part.turn_away(CROWDED)),
             Some(part) if is_write && part.voted => Err(part.doom("it wrote after its vote")),
             Some(part) => part.passage.as_ref().map_or(Ok(()), |it| it.ensure_not_misled()),

@@ -53,6 +53,10 @@ impl Passage {
         self.leave == Leave::Given
     }
 
+    pub fn has_passed_on(&self) -> bool {
+        self.leave == Leave::Used
+    }
+
     /// Once a write that it has seen is withdrawn, anything more that it read could make a mix.
     pub fn ensure_not_misled<T>(&self) -> Result<(), Step<T>> {
         if self.is_misled {

@@ -123,10 +123,10 @@ impl Ranges {
         }
     }
 
-    pub fn release(&mut self, txn: TxnId, keys: Vec<Bytes>) {
+    pub fn release(&mut self, txn: TxnId, keys: impl Iterator<Item = Bytes>) {
         self.scanners.swap_remove(&txn);
         if let Some(claimed) = &mut self.claimed {
-            keys.into_iter().for_each(|key| _ = claimed.remove(&(key, txn)));
+            keys.for_each(|key| _ = claimed.remove(&(key, txn)));
         }
     }
 }
@@ -212,7 +212,12 @@ impl Machine {
             let own = value.is_none().then(|| self.read(txn, key)).flatten();
             if let Some(value) = value.map(Value::as_slice).or(own.as_deref()) {
                 let whole = || self.slice(txn, key, Bytes::copy_from_slice(value), 0, usize::MAX);
-                let whole = (value.len() >= HEAD_BYTES_MIN).then(whole);
+                // Another's commit may have put only some of the pieces in place. The scan then drops this page.
+                let is_locked = || {
+                    !self.snapshots.is_one(txn)
+                        && self.first_locked_by_another(txn, &KeyRange::new(key..=key)).is_some()
+                };
+                let whole = (value.len() >= HEAD_BYTES_MIN && !is_locked()).then(whole);
                 let value = whole.as_deref().unwrap_or(value);
                 bytes.extend_from_slice(key);
                 bytes.extend_from_slice(value);

@@ -252,7 +252,7 @@ impl Machine {
     }
 
     /// Each looks again whether it has to wait.
-    fn wake_for_snapshots(&mut self) {
+    pub(super) fn wake_for_snapshots(&mut self) {
         self.cleared
             .extend(std::mem::take(&mut self.snapshots.paused).into_iter().map(Hurdle::Snapshot));
     }
@@ -287,9 +287,14 @@ impl Attempt<'_> {
     pub(super) fn pause(&mut self, &Pause { round, ms }: &Pause) -> Result<StoreReply, Stop> {
         // A store that has two names is asked twice.
         if self.snapshot()?.round < round {
+            if self.machine.endings.has_commit() {
+                self.machine.snapshots.paused.insert(self.txn);
+                return Err(Stop::Wait(Hurdle::Snapshot(self.txn)));
+            }
             let Machine { parts, snapshots, .. } = &*self.machine;
-            let may_write =
-                |it: &Part| it.was_paused || !it.claimed.is_empty() || !it.writes.is_empty();
+            let may_write = |it: &Part| {
+                !it.is_ending && (it.was_paused || !it.claimed.is_empty() || !it.writes.is_empty())
+            };
             let writers: BTreeSet<_> =
                 parts.iter().filter(|(_, it)| may_write(it)).map(|(&txn, _)| txn).collect();
             let others = snapshots.all.iter().filter(|(txn, it)| **txn != self.txn && it.round > 0);

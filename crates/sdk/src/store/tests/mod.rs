@@ -2,6 +2,7 @@
 
 mod bookmarks;
 mod counters;
+mod endings;
 mod events;
 mod further_waits;
 mod large;

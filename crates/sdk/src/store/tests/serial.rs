@@ -7,6 +7,7 @@
 use amalgam_wire::{
     Abort, Answer,
     local::{Interrupt, Taken},
+    store::{Pause, store_request::Kind},
 };
 use proptest::test_runner::{Config, RngSeed};
 
@@ -187,10 +188,11 @@ struct World {
 }
 
 impl World {
-    fn new() -> Self {
+    fn new(slice_steps: usize) -> Self {
         let model = Model { values: [("a", vec![0].into())].into(), events: 0 };
         let (slots, snapshot, outcomes, untold) = Default::default();
-        let (rig, decided, ended) = (Rig::with_a(), model.clone(), model);
+        let (mut rig, decided, ended) = (Rig::with_a(), model.clone(), model);
+        rig.machine.set_slice_steps(slice_steps);
         Self { rig, slots, snapshot, last_number: 100, decided, ended, outcomes, untold }
     }
 
@@ -213,6 +215,7 @@ impl World {
             Event::Checkpoint => self.rig.tell(CheckpointWanted {}),
         }
         self.rig.finish_force();
+        self.rig.now += Duration::from_millis(1);
         self.wake();
     }
 
@@ -309,7 +312,11 @@ impl World {
     fn step_snapshot(&mut self) {
         let Some(Snapshot { number, included, writers }) = &mut self.snapshot else {
             self.last_number += 1;
-            let (number, writers) = (self.last_number, self.rig.pause(self.last_number));
+            let (number, pause) = (self.last_number, Pause { round: 1, ms: 50 });
+            let Ok(reply) = self.rig.ask_for_snapshot(number, Kind::Pause(pause)) else {
+                return self.rig.end(number, false);
+            };
+            let writers = reply.writers.iter().map(|it| it.sequence).collect();
             return self.snapshot = Some(Snapshot { number, included: None, writers });
         };
         let number = *number;
@@ -319,8 +326,11 @@ impl World {
             _ = self.rig.resume(number, writers);
             return;
         };
-        if self.rig.resume(number, included) == Ok(true) {
-            check_values(&mut self.rig, number, state, "a snapshot");
+        // One whose pause has run out is not open.
+        if let Ok(is_open) = self.rig.resume(number, included) {
+            if is_open {
+                check_values(&mut self.rig, number, state, "a snapshot");
+            }
             self.rig.end(number, false);
             self.snapshot = None;
         }
@@ -341,14 +351,16 @@ impl World {
         assert_eq!(cut.contents().keys().filter(is_event).count(), state.events);
     }
 
+    /// The store has yet to hear of a decision or to clear up after one, or a snapshot is under way.
+    fn has_work_left(&self) -> bool {
+        let open = self.slots.iter().flatten().map(|it| id(it.number)).collect::<BTreeSet<_>>();
+        !self.untold.is_empty() || self.rig.machine.transactions().any(|it| !open.contains(&it))
+    }
+
     /// All must end. Only a wait for a lock can be part of a deadlock, so only such a waiter is aborted.
     fn drain(&mut self) {
-        while self.slots.iter().any(Option::is_some)
-            || !self.untold.is_empty()
-            || self.snapshot.is_some()
-        {
-            let mut has_moved =
-                !self.untold.is_empty() || self.rig.forcing || self.snapshot.is_some();
+        while self.slots.iter().any(Option::is_some) || self.has_work_left() {
+            let mut has_moved = self.has_work_left() || self.rig.forcing;
             self.take(0, Event::End);
             if self.snapshot.is_some() {
                 self.take(0, Event::Snapshot);
@@ -380,8 +392,11 @@ proptest! {
     #![proptest_config(Config { rng_seed: RngSeed::Fixed(1), max_shrink_iters: 2000, ..Config::default() })]
 
     #[test]
-    fn every_prefix_of_the_decisions_is_a_serial_history(events in events()) {
-        let mut world = World::new();
+    fn every_prefix_of_the_decisions_is_a_serial_history(
+        events in events(),
+        slice_steps in prop::sample::select(&[1, 3, 1000]),
+    ) {
+        let mut world = World::new(slice_steps);
         events.into_iter().for_each(|(slot, event)| world.take(slot, event));
         world.drain();
         world.check_cut(0);

@@ -21,7 +21,7 @@ fn is_paused(step: Step) -> bool {
 }
 
 impl Rig {
-    fn ask_for_snapshot(&mut self, txn: u64, kind: Kind) -> Result<StoreReply, Stop> {
+    pub(super) fn ask_for_snapshot(&mut self, txn: u64, kind: Kind) -> Result<StoreReply, Stop> {
         let (marks, is_read_only) = (Marks::SNAPSHOT.into(), Some(true));
         self.tell(Invoke { txn: id(txn), marks, is_read_only, ..Invoke::default() });
         let reply =
@@ -30,7 +30,7 @@ impl Rig {
     }
 
     /// Gives the writers.
-    pub(super) fn pause(&mut self, txn: u64) -> Vec<u64> {
+    fn pause(&mut self, txn: u64) -> Vec<u64> {
         let reply = self.ask_for_snapshot(txn, Kind::Pause(Pause { round: 1, ms: 50 }));
         reply.unwrap().writers.iter().map(|it| it.sequence).collect()
     }
