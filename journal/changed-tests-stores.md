@@ -3,3 +3,6 @@
 | test | change | why |
 | --- | --- | --- |
 | `a_large_value_keeps_its_lock` | replaced by `a_taker_sees_the_pieces_of_a_large_value_and_names_those_ahead_of_its_append` | It asserted the exception that caused [two](bugs/snapshot-has-an-append-before-its-reader.md) [bugs](bugs/append-after-a-vetoed-one-is-dropped.md). The new one checks what a taker sees, whom it names, that an ordinary reader waits, and the value after a restart |
+| `an_event_is_deleted_although_a_busy_stream_is_always_emptied_after_its_window`, an expected failure, and `an_event_that_is_always_consumed_after_the_window_for_duplicates_is_deleted` | replaced by `a_stream_that_may_drop_a_message_and_forget_its_id_before_a_sync_is_refused` | Both use a window of 1 s with a sync of an hour, which [is now refused](bugs/relay-repeats-for-a-periodic-consumer.md). The second passed by a proof that assumed a disk loses only a tail |
+| `work_queue()` in `sdk/jetstream.rs`, `events_come_again_if_a_work_queue_has_lost_them_…`, `a_repeat_that_gets_no_number_…` | a longer `duplicate_window` | The same refusal. Their steps and assertions are unchanged |
+| `a_drain_that_comes_too_late_for_a_proof_…`, `more_events_than_can_be_repeated_…` | a sync of 3 s with a window of 4, and of 2 s with 3 | The same. The first drain still outlasts the window, and 100 repeats still take longer than it |

@@ -1,16 +1,16 @@
 ---
-state: open
-kind: stall
-note: >
-  Give the stream a `duplicate_window` of 200 s or more.
+state: fixed
 ---
 # The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync
 
-Found by an independent check. No event is lost, but the store keeps those that are repeated.
+Found by an independent check.
 
-**How it shows.** A consumer empties a work queue of a cluster in bursts, while further messages arrive. By the relay's next review the stream has forgotten the event's id, and the mark is gone too. So the event is sent again, and the next burst does the same.
-With the defaults, the reviews are 28 s apart. By that count it lasts only if the bursts are 138 to 151 s apart, and other periods drift out of step after a few repeats.
+**How it showed.** A consumer emptied a work queue of a cluster in bursts, while further messages arrived. By the relay's next review the stream had forgotten the event's id, so the event was sent again, and the next burst did the same. NATS's default window is 120 s, and the sync may take 150.
 
-**Why it is open.** The stream has nothing left that tells this from a lost tail. A limit on repeats would delete an event without a proof.
+**Cause.** Such a stream has nothing left that tells a consumed message from a lost one. A stream that has lost its tail, and then taken and dropped other messages, looks the same.
 
-**Test.** `an_event_is_deleted_although_a_busy_stream_is_always_emptied_after_its_window`.
+**Fix.** The relay refuses a stream on another server that may drop a message before its sync, unless its window is a third longer than that. The message gives the window to set. The second proof, by a later message that the stream still had, is deleted: it assumed that a disk loses only a tail. Two other ways were weighed. A random pause before each repeat ends the cycle only by chance. To refuse only once an event has come twice would stop a topic at any hour, and not at its first event.
+
+**Cost.** An upgrade step: such a stream needs a `duplicate_window` of 200 s.
+
+**Test.** `a_stream_that_may_drop_a_message_and_forget_its_id_before_a_sync_is_refused`.

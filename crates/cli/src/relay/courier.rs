@@ -70,15 +70,16 @@ impl<'a> Courier<'a> {
     }
 
     /// Whether a drain may leave the held events to the next run. That may come too late for a proof, and
-    /// repeat them. So a run that has repeated some stays, or each run would do so again.
+    /// repeat them, or on another machine, and restart their waits. So a run that has done either stays, or each
+    /// run would do so again.
     pub async fn may_leave(&self) -> Result<bool> {
-        if self.sink.review_interval().is_none() {
-            return Ok(true);
-        } else if self.sink.repeats() == 0 {
+        let proofs_expire = self.sink.review_interval().is_some();
+        if proofs_expire && self.sink.repeats() == 0 {
             self.review_all().await?;
         }
+        let stays = proofs_expire && self.sink.repeats() > 0 || self.sink.has_restarted_a_wait();
         let fetch = |txn| async move { self.topic.fetch_held(&txn, None).await };
-        Ok(self.sink.repeats() == 0 || self.host.transact(fetch).await?.is_empty())
+        Ok(!stays || self.host.transact(fetch).await?.is_empty())
     }
 
     /// Returns when the review began that has reached the last held event.

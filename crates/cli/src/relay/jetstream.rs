@@ -7,13 +7,12 @@
 //! numbers out again. It counts as consumed only if one of these shows that nothing was lost:
 //!
 //! - The stream is on the relay's own server alone, which has not restarted.
-//! - The stream still has a [`Mark`].
 //! - The stream calls a repeat a duplicate. It keeps ids only in memory, and after a restart it knows just those
 //!   of the messages on its disk. If it does not know the id, that repeat is the new delivery.
+//!   So a stream that may drop a message before its sync must remember ids for longer than that takes.
 
 use std::{
     cell::{Cell, RefCell},
-    collections::HashMap,
     rc::Rc,
     time::{Duration, Instant, SystemTime},
 };
@@ -25,7 +24,10 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::nats::{Nats, Unfit};
+use super::{
+    nats::{Nats, Unfit},
+    uptime::{Clock, Moment},
+};
 
 /// For how long the answer about a stream serves again.
 const INFO_LIFE: Duration = Duration::from_secs(1);
@@ -36,12 +38,12 @@ pub struct JetStream {
     pub nats: Nats,
     subject: String,
     sync_time: Duration,
+    clock: Clock,
     /// The stream that has last passed [`Self::admit`].
     admitted: RefCell<Option<Place>>,
     info: RefCell<Option<Rc<Info>>>,
-    /// By the ids of held events.
-    marks: RefCell<HashMap<String, Mark>>,
     repeats: Cell<u64>,
+    has_restarted_a_wait: Cell<bool>,
 }
 
 #[derive(Clone, PartialEq, Deserialize, Serialize)]
@@ -59,6 +61,9 @@ struct Receipt {
     place: Place,
     /// 0 if NATS has only said that it knows the event's id.
     seq: u64,
+    /// The wait for a sync counts from here. Release 0.4.0 wrote none.
+    held_since: Option<Moment>,
+    /// Only to compare with the stream's own clock.
     unix_s: u64,
     /// The message's time by the stream's clock, once that was found to be after `unix_s`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -68,10 +73,6 @@ struct Receipt {
 impl Receipt {
     fn of(event: &Event) -> Option<Self> {
         serde_json::from_slice(event.receipt()).ok()
-    }
-
-    fn age_s(&self) -> u64 {
-        unix_s().saturating_sub(self.unix_s)
     }
 
     /// A later message under this number is a repeat whose own receipt was never recorded, and its wait for a
@@ -89,24 +90,18 @@ enum Found {
     Event { saved_s: u64 },
 }
 
-/// The stream's newest message, from a moment before an earlier message was seen there. A stream that still
-/// has the mark has not lost that one. This serves consumers that lag by more than the window for duplicates.
-#[derive(Clone, PartialEq)]
-struct Mark {
-    seq: u64,
-    time: Value,
-}
-
 /// What a stream has said of itself.
 struct Info {
     place: Place,
     asked_at: Instant,
     /// None if there is no such stream.
-    newest: Option<Mark>,
+    last_seq: Option<u64>,
     /// The id of the relay's own server, if the stream is on that one alone.
     own_run: Option<String>,
     /// For how long it knows a message's id, if it may drop messages.
     window: Option<Duration>,
+    /// It may drop a message that has yet to be synced.
+    drops_early: bool,
     needs_interest: bool,
 }
 
@@ -118,8 +113,9 @@ impl JetStream {
             subject.split('.').all(is_plain),
             "{subject:?} is no NATS subject; name one with --subject"
         );
-        let (admitted, info, marks, repeats) = Default::default();
-        Ok(Self { nats, subject, sync_time, admitted, info, marks, repeats })
+        let (admitted, info, repeats, has_restarted_a_wait) = Default::default();
+        let clock = Clock::new()?;
+        Ok(Self { nats, subject, sync_time, clock, admitted, info, repeats, has_restarted_a_wait })
     }
 
     /// Returns the receipt with which the store is to hold the event, if it is to.
@@ -135,29 +131,23 @@ impl JetStream {
         };
         // If a request fails, the next delivery must show that the stream can be asked at all.
         let admitted = self.admitted.take();
-        let mark = self.marks.borrow_mut().remove(&event.id);
-        let mut receipt = event.receipt.clone().filter(|_| !self.is_due(event));
+        let age = self.age_of(&old);
         let info = self.recent_info(&old.place).await?;
         let is_own = info.own_run.as_ref() == Some(&old.run);
         let found = if is_own { None } else { Some(self.find(&old, event).await?) };
-        let is_there = matches!(found, None | Some(Found::Event { .. }));
-        if let Some(Found::Event { saved_s }) = found
-            && old.is_older_than(saved_s)
-        {
-            let renewed = Receipt { unix_s: unix_s(), saved_s: Some(saved_s), ..old.clone() };
-            receipt = self.hold_with(&renewed)?;
-        }
-        // A repeat is the better proof while it works, since it does not rely on the order of a disk's writes.
-        let mark =
-            mark.filter(|_| info.window.is_some_and(|it| old.age_s() + 1 >= it.as_secs() * 2 / 3));
-        let is_consumed = !is_there && self.still_has(mark, &old.place).await?;
         self.admitted.replace(admitted);
-        if is_consumed {
-            return Ok(None);
-        } else if is_there {
-            let newest = info.newest.clone().filter(|it| it.seq >= old.seq && receipt.is_some());
-            self.marks.borrow_mut().extend(newest.map(|it| (event.id.clone(), it)));
-            return Ok(receipt);
+        let held_since = Some(self.clock.now());
+        match (found, age) {
+            (Some(Found::Nothing | Found::Another), _) => {}
+            (Some(Found::Event { saved_s }), _) if old.is_older_than(saved_s) => {
+                let (unix_s, saved_s) = (unix_s(), Some(saved_s));
+                return self.hold_with(&Receipt { held_since, unix_s, saved_s, ..old });
+            }
+            (_, Some(age)) => return Ok(event.receipt.clone().filter(|_| age <= self.sync_time)),
+            (_, None) => {
+                self.has_restarted_a_wait.set(true);
+                return self.hold_with(&Receipt { held_since, ..old });
+            }
         }
         let (new, is_duplicate) = self.send(event).await?;
         // A message that was dropped for lack of a consumer is remembered without its number.
@@ -174,7 +164,21 @@ impl JetStream {
     }
 
     pub fn is_due(&self, event: &Event) -> bool {
-        Receipt::of(event).is_none_or(|it| it.age_s() > self.sync_time.as_secs())
+        Receipt::of(event).and_then(|it| self.age_of(&it)).is_none_or(|age| age > self.sync_time)
+    }
+
+    /// Whether it has met a receipt from another boot or machine, whose wait for a sync has begun anew.
+    pub fn has_restarted_a_wait(&self) -> bool {
+        self.has_restarted_a_wait.get()
+    }
+
+    fn age_of(&self, receipt: &Receipt) -> Option<Duration> {
+        self.clock.since(receipt.held_since?)
+    }
+
+    /// An event's last review comes after the sync, and must find its id remembered.
+    fn window_min(&self) -> Duration {
+        WINDOW_MIN.max(self.sync_time.saturating_add(self.sync_time / 3))
     }
 
     /// How often all held events must be reviewed, so that the stream still knows those that it has dropped.
@@ -203,7 +207,8 @@ impl JetStream {
         else {
             bail!("{}: {reply}", failure());
         };
-        let receipt = Receipt { run, place, seq, unix_s: unix_s(), saved_s: None };
+        let held_since = Some(self.clock.now());
+        let receipt = Receipt { run, place, seq, held_since, unix_s: unix_s(), saved_s: None };
         if !self.sync_time.is_zero() && self.admitted.borrow().as_ref() != Some(&receipt.place) {
             self.admit(&receipt, event).await?;
             self.admitted.replace(Some(receipt.place.clone()));
@@ -218,15 +223,18 @@ impl JetStream {
             "the stream {stream} has acknowledged an event, but the relay's NATS server does not find it there. \
              Connect the relay to one of that stream's servers, or give their JetStream a domain"
         );
-        let Some(newest) = &info.newest else { bail!(Unfit(lost_sight)) };
+        let Some(last_seq) = info.last_seq else { bail!(Unfit(lost_sight)) };
         let has_another = self.find(receipt, event).await? == Found::Another && receipt.seq > 0;
         // A stream of the same name has answered, or this one has just lost its tail.
-        ensure!(newest.seq >= receipt.seq && !has_another, lost_sight);
+        ensure!(last_seq >= receipt.seq && !has_another, lost_sight);
+        let window_s = self.window_min().as_secs_f64().ceil();
         ensure!(
-            info.own_run.is_some() || info.window.is_none_or(|it| it >= WINDOW_MIN),
+            info.own_run.is_some() || !info.drops_early || info.window >= Some(self.window_min()),
             Unfit(format!(
-                "the stream {stream} forgets a message's id too soon to show that it was consumed. \
-                 Give it a duplicate_window of {WINDOW_MIN:?} or more"
+                "the stream {stream} may drop a message, and forget its id, before NATS has synced it. \
+                 The relay could not tell that from a loss, and would repeat the event for ever. Give the \
+                 stream a duplicate_window of {window_s} s or more, or lower both NATS's sync_interval \
+                 and --nats-sync-s"
             ))
         );
         Ok(())
@@ -241,12 +249,6 @@ impl JetStream {
         }
         let saved = Timestamp::deserialize(&message["time"])?;
         Ok(Found::Event { saved_s: saved.as_second().try_into()? })
-    }
-
-    async fn still_has(&self, mark: Option<Mark>, place: &Place) -> Result<bool> {
-        let Some(mark) = mark else { return Ok(false) };
-        Ok(self.message(place, mark.seq).await?["time"] == mark.time
-            || self.info(place).await?.newest == Some(mark))
     }
 
     async fn message(&self, place: &Place, seq: u64) -> Result<Value> {
@@ -280,20 +282,21 @@ impl JetStream {
             && server.domain == place.domain
             && reply["cluster"]["leader"].as_str().is_none_or(|it| it == server.server_name)
             && filters.any(|it| covers(it.as_str().unwrap_or(""), &self.subject));
-        let limits = ["max_age", "max_bytes", "max_msgs", "max_msgs_per_subject"];
-        let may_drop = config["retention"] != "limits"
-            || limits.iter().any(|it| config[it].as_i64() > Some(0));
+        let max_age = config["max_age"].as_u64().filter(|&it| it > 0).map(Duration::from_nanos);
+        let limits = ["max_bytes", "max_msgs", "max_msgs_per_subject"];
+        let drops_early = config["retention"] != "limits"
+            || limits.iter().any(|it| config[it].as_i64() > Some(0))
+            || max_age.is_some_and(|it| it < self.window_min());
         let info = Rc::new(Info {
             place: place.clone(),
             asked_at,
-            newest: state["last_seq"]
-                .as_u64()
-                .map(|seq| Mark { seq, time: state["last_ts"].clone() }),
+            last_seq: state["last_seq"].as_u64(),
             own_run: is_own.then_some(server.server_id),
             window: config["duplicate_window"]
                 .as_u64()
-                .filter(|_| may_drop)
+                .filter(|_| drops_early || max_age.is_some())
                 .map(Duration::from_nanos),
+            drops_early,
             needs_interest: config["retention"] == "interest",
         });
         self.info.replace(Some(info.clone()));

@@ -5,6 +5,7 @@ mod courier;
 mod jetstream;
 mod nats;
 mod sinks;
+mod uptime;
 
 use std::{ffi::OsString, process::ExitCode, time::Duration};
 
@@ -40,7 +41,8 @@ pub struct Args {
     #[arg(long, conflicts_with = "command")]
     subject: Option<String>,
     /// How long NATS may take to sync a message to its disk. The store holds each event for so long.
-    /// Give 0 if NATS has `sync_interval: always`
+    /// Give 0 if NATS has `sync_interval: always`. On another NATS server, a stream that drops messages
+    /// needs a `duplicate_window` that is a third longer
     #[arg(long, default_value_t = 150, conflicts_with = "command")]
     nats_sync_s: u64,
     /// Exit with 0 when no event is left, or with 1 at the first failure

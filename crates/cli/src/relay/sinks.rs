@@ -54,6 +54,11 @@ impl Sink {
         }
     }
 
+    /// Whether a held event must wait anew, since another machine or boot has timed its wait so far.
+    pub fn has_restarted_a_wait(&self) -> bool {
+        matches!(self, Self::Nats(stream) if stream.has_restarted_a_wait())
+    }
+
     /// How often a review has sent an event again for lack of proof.
     pub fn repeats(&self) -> u64 {
         match self {

@@ -12,10 +12,6 @@ use std::{
 
 use amalgam::store::{Event, Topic};
 use async_nats::{HeaderMap, Message, Request};
-use nix::{
-    sys::signal::{Signal, kill},
-    unistd::Pid,
-};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -198,14 +194,16 @@ async fn relay_all(fleet: &Fleet, args: &[&str]) {
 }
 
 fn work_queue() -> Value {
-    json!({"retention": "workqueue", "duplicate_window": 3600 * SECOND_NS})
+    json!({"retention": "workqueue", "duplicate_window": 4800 * SECOND_NS})
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn events_come_again_if_a_work_queue_has_lost_them_and_given_their_numbers_to_others() {
     let fleet = start().await;
     let [near, mut far, _third] = cluster(&fleet).await;
-    near.make_stream(json!({"retention": "workqueue", "placement": {"tags": ["far"]}})).await;
+    let mut stream = work_queue();
+    stream["placement"] = json!({"tags": ["far"]});
+    near.make_stream(stream).await;
     fleet.call(1, "news", "orders a b").await;
     drain(&fleet, &["--nats", &near.url]).await.unwrap();
     far.lose_power().await;
@@ -264,24 +262,63 @@ async fn events_that_were_consumed_are_deleted_and_do_not_come_again() {
     assert_eq!(hub.state("last_seq").await, 2);
 }
 
-/// Each message outlives the window for duplicates, and goes before a sync is sure.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_event_that_is_always_consumed_after_the_window_for_duplicates_is_deleted() {
+async fn a_stream_that_may_drop_a_message_and_forget_its_id_before_a_sync_is_refused() {
     let fleet = start().await;
-    let stream = json!({"duplicate_window": SECOND_NS, "max_age": 5 * SECOND_NS});
-    let (leaf, _hub) = leaf_and_hub(&fleet, "hub", stream).await;
+    let (leaf, hub) = leaf_and_hub(&fleet, "hub", json!({})).await;
+    for (stream, is_fit) in [
+        (json!({"retention": "workqueue"}), false),
+        (json!({"max_msgs": 1000}), false),
+        (json!({"max_age": 140 * SECOND_NS}), false),
+        (json!({"max_age": 3600 * SECOND_NS}), true),
+    ] {
+        hub.request("$JS.API.STREAM.DELETE.S", HeaderMap::new(), String::new()).await;
+        hub.make_stream(stream).await;
+        await_link(&leaf).await;
+        fleet.call(1, "news", "orders b").await;
+        let said = drain(&fleet, &["--nats", &leaf.url]).await.err();
+        assert_eq!(said.is_none(), is_fit, "{said:?}");
+        assert!(said.is_none_or(|it| it.contains("a duplicate_window of 200 s or more")));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_step_of_the_wall_clock_does_not_end_the_wait_for_a_sync() {
+    let fleet = start().await;
+    let own = Server::start(&fleet, "own", "", "").await;
+    own.make_stream(json!({})).await;
     fleet.call(1, "news", "orders a").await;
-    relay_all(&fleet, &["--nats", &leaf.url, "--nats-sync-s", "3600"]).await;
+    let args = ["--nats", &own.url, "--nats-sync-s", "3600"];
+    drain(&fleet, &args).await.unwrap();
+    alter_receipt(&fleet, "unix_s", json!(1)).await;
+    drain(&fleet, &args).await.unwrap();
+    assert_eq!(held(&fleet).await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_receipt_of_another_boot_or_of_the_last_release_waits_for_a_whole_sync_again() {
+    let fleet = start().await;
+    let own = Server::start(&fleet, "own", "", "").await;
+    own.make_stream(json!({})).await;
+    for since in [json!({"boot": 1, "ms": 0}), Value::Null] {
+        fleet.call(1, "news", "orders a").await;
+        drain(&fleet, &["--nats", &own.url]).await.unwrap();
+        alter_receipt(&fleet, "held_since", since).await;
+        let began = std::time::Instant::now();
+        drain(&fleet, &["--nats", &own.url, "--nats-sync-s", "2"]).await.unwrap();
+        assert!(held(&fleet).await.is_empty() && began.elapsed() >= Duration::from_secs(2));
+    }
+    assert_eq!(own.state("last_seq").await, 2);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_drain_that_comes_too_late_for_a_proof_stays_until_its_repeat_has_one() {
     let fleet = start().await;
-    let stream = json!({"retention": "workqueue", "duplicate_window": 3 * SECOND_NS});
+    let stream = json!({"retention": "workqueue", "duplicate_window": 4 * SECOND_NS});
     let (leaf, hub) = leaf_and_hub(&fleet, "hub", stream).await;
     hub.add_worker().await;
     fleet.call(1, "news", "orders a").await;
-    let args = ["--nats", &leaf.url, "--nats-sync-s", "10"];
+    let args = ["--nats", &leaf.url, "--nats-sync-s", "3"];
     drain(&fleet, &args).await.unwrap();
     hub.work(1).await;
     sleep(Duration::from_secs(5)).await;
@@ -293,7 +330,11 @@ async fn a_drain_that_comes_too_late_for_a_proof_stays_until_its_repeat_has_one(
 async fn a_repeat_that_gets_no_number_holds_up_no_later_event() {
     let fleet = start().await;
     let [near, _far, _third] = cluster(&fleet).await;
-    near.make_stream(json!({"retention": "interest", "num_replicas": 3})).await;
+    let window = 200 * SECOND_NS;
+    near.make_stream(
+        json!({"retention": "interest", "num_replicas": 3, "duplicate_window": window}),
+    )
+    .await;
     fleet.call(1, "news", "orders a").await;
     // As if the relay had sent it, and missed the acknowledgement.
     let topic = &topic();
@@ -416,30 +457,5 @@ async fn more_events_than_can_be_repeated_within_the_window_for_duplicates_are_d
     hub.request("$JS.API.STREAM.DELETE.S", HeaderMap::new(), String::new()).await;
     hub.make_stream(json!({"retention": "interest", "duplicate_window": 3 * SECOND_NS})).await;
     await_link(&leaf).await;
-    relay_all(&fleet, &["--nats", &slow_link(&leaf).await, "--nats-sync-s", "3600"]).await;
-}
-
-// Known issue: journal/bugs/relay-repeats-for-a-periodic-consumer.md
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it comes again and again")]
-async fn an_event_is_deleted_although_a_busy_stream_is_always_emptied_after_its_window() {
-    let fleet = start().await;
-    let stream = json!({"retention": "workqueue", "duplicate_window": SECOND_NS});
-    let (leaf, hub) = leaf_and_hub(&fleet, "hub", stream).await;
-    fleet.call(1, "news", "orders a").await;
-    let running = relay(&fleet, &["--nats", &leaf.url, "--nats-sync-s", "3600"]).spawn().unwrap();
-    let running_id = Pid::from_raw(running.id().unwrap() as i32);
-    hub.await_messages(1).await;
-    eventually(async || held(&fleet).await.len() == 1).await;
-    for _ in 0..3 {
-        sleep(Duration::from_secs(2)).await;
-        // So that the relay sees no moment between these two.
-        kill(running_id, Signal::SIGSTOP).unwrap();
-        hub.request("orders", HeaderMap::new(), "stranger".into()).await;
-        hub.ask("STREAM.PURGE.S", json!({})).await;
-        kill(running_id, Signal::SIGCONT).unwrap();
-        eventually(async || hub.state("messages").await == 1 || held(&fleet).await.is_empty())
-            .await;
-    }
-    assert!(held(&fleet).await.is_empty(), "it comes again and again");
+    relay_all(&fleet, &["--nats", &slow_link(&leaf).await, "--nats-sync-s", "2"]).await;
 }
