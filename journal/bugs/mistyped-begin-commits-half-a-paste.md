@@ -7,8 +7,10 @@ Found by an independent check.
 
 **How it showed.** After `BEGIN` the shell printed an error, and committed each later call by itself.
 
-**Cause.** A failed line stopped the lines typed after it only if a transaction was open.
+**Cause.** A failed line stopped the lines typed after it only if a transaction was open. The first fix stopped them only if they had already arrived, so the rest of a slow paste still committed.
 
-**Fix.** A line that is no command stops them too, until `begin`, `commit` or `abort`. Lines that arrive only after the error is shown count as typed by hand, and still run.
+**Fix.** The shell no longer guesses by timing who typed a line. Any line that fails in a transaction aborts it. That, and any line that is no command, stops all calls until `begin`, `commit` or `abort`.
 
-**Test.** `lines_that_were_pasted_for_a_transaction_do_not_commit_without_one_that_failed`.
+**Cost.** At a terminal, a typo or a rejection ends the open transaction, as it does in `psql`.
+
+**Test.** `lines_that_were_pasted_for_a_transaction_do_not_commit_without_one_that_failed`, `the_rest_of_a_paste_does_not_commit_if_it_comes_only_after_the_error`.

@@ -2,7 +2,6 @@
 
 use std::{
     io::{IsTerminal, Write, stdin, stdout},
-    os::fd::AsFd,
     path::PathBuf,
     process::ExitCode,
     time::Duration,
@@ -11,7 +10,6 @@ use std::{
 use amalgam::{Bytes, Caller, Error, Host, HostId, Transaction};
 use amalgam_daemon::{Probe, SocketPath};
 use anyhow::{Context, Result, bail, ensure};
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 
 use crate::inspect::{Daemons, outcome::CONNECT_PATIENCE};
@@ -29,6 +27,7 @@ services                   list this host's services
 quit                       leave, and abort what is open
 
 REQUEST is the rest of the line, exactly as written. A line that begins with # is a comment.
+A line that fails aborts the open transaction. After that, or a line that is no command, type abort or begin.
 For example: call 0 inventory add tea 100. A service that is called with `help` says what it takes.";
 
 #[derive(clap::Args)]
@@ -118,10 +117,9 @@ impl Shell {
                 Err(error) if by_hand => {
                     writeln!(stdout(), "{error:#}")?;
                     let may_mean_begin = decode(&bytes).is_err() || error.is::<NotACommand>();
-                    // Those lines were written before anybody saw this error.
-                    if has_typed_ahead() && (self.open.take().is_some() || may_mean_begin) {
-                        self.lost =
-                            Some(Error::veto("a line failed, and later ones were already typed"));
+                    // The next lines may be the rest of a paste, however late they come.
+                    if self.open.take().is_some() || may_mean_begin {
+                        self.lost = Some(Error::veto("one of its lines has failed"));
                     }
                 }
                 result => result.with_context(|| format!("line {number}"))?,
@@ -216,7 +214,7 @@ impl Shell {
     fn ensure_none_lost(&self) -> Result<()> {
         ensure!(
             self.lost.is_none(),
-            "not run, since its transaction has failed; type abort or begin"
+            "not run, since an earlier line has failed; type abort or begin"
         );
         Ok(())
     }
@@ -225,10 +223,6 @@ impl Shell {
         self.lost.take().map_or(Ok(()), Err)?;
         self.open.take().context("no transaction is open")
     }
-}
-
-fn has_typed_ahead() -> bool {
-    poll(&mut [PollFd::new(stdin().as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) != Ok(0)
 }
 
 /// The text of a line, without a byte order mark and without the CR of a CRLF.

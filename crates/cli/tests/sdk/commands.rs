@@ -158,3 +158,28 @@ async fn lines_that_were_pasted_for_a_transaction_do_not_commit_without_one_that
         assert!(text(&output).contains("not run"), "{}", text(&output));
     }
 }
+
+#[tokio::test]
+async fn the_rest_of_a_paste_does_not_commit_if_it_comes_only_after_the_error() {
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+
+    let fleet = Fleet::start(&["inventory"]).await;
+    fleet.add_store(1, "cells", amalgam::store::Durability::Recoverable).await;
+    for (first, error) in [("BEGIN", "not a command"), ("begin\ncall 1 cells reject", "rejected")] {
+        let terminal = nix::pty::openpty(None, None).unwrap();
+        let mut keyboard = fs::File::from(terminal.master);
+        let mut shell = amalgam(&["shell", "--socket"]);
+        shell.arg(fleet.cluster.socket(0)).stdin(terminal.slave);
+        let mut shell = shell.stdout(std::process::Stdio::piped()).spawn().unwrap();
+        let (mut screen, mut shown) = (BufReader::new(shell.stdout.take().unwrap()), String::new());
+        writeln!(keyboard, "{first}").unwrap();
+        while !shown.contains(error) {
+            assert!(screen.read_line(&mut shown).await.unwrap() > 0, "{shown}");
+        }
+        // The next prompt follows all that the shell does about the error.
+        screen.read_until(b'>', &mut Vec::new()).await.unwrap();
+        writeln!(keyboard, "call 2 inventory add tea 1\ncommit\nquit").unwrap();
+        screen.read_to_string(&mut shown).await.unwrap();
+        assert_eq!(fleet.call(2, "inventory", "count tea").await, "0", "{shown}");
+    }
+}
