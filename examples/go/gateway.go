@@ -9,6 +9,7 @@ import (
 	"math/rand"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -20,20 +21,53 @@ const patience = 30 * time.Second
 // Fields is the body of a request.
 type Fields map[string]any
 
-// encode treats strings and byte slices as Data. By itself, encoding/json would replace a string's
-// invalid UTF-8, and write a byte slice as base64 that the gateway takes for text.
+// encode treats strings and byte slices as Data, at any depth. By itself, encoding/json would replace
+// a string's invalid UTF-8, and write a byte slice as base64 that the gateway takes for text.
 func (f Fields) encode() ([]byte, error) {
-	exact := Fields{}
-	for name, value := range f {
-		switch raw := value.(type) {
-		case string:
-			value = Data(raw)
-		case []byte:
-			value = Data(raw)
-		}
-		exact[name] = value
+	body, err := exact(reflect.ValueOf(f))
+	if err != nil {
+		return nil, err
 	}
-	return json.Marshal(exact)
+	return json.Marshal(body)
+}
+
+// exact copies a value, with Data in place of each string and byte slice.
+func exact(value reflect.Value) (copied any, err error) {
+	if !value.IsValid() {
+		return nil, nil
+	}
+	switch own := value.Interface().(type) {
+	case json.Marshaler, json.Number:
+		return own, nil
+	}
+	switch value.Kind() {
+	case reflect.String:
+		return Data(value.String()), nil
+	case reflect.Interface, reflect.Pointer:
+		return exact(value.Elem())
+	case reflect.Slice, reflect.Array:
+		if value.Type().Elem().Kind() == reflect.Uint8 {
+			data := make(Data, value.Len())
+			for i := range data {
+				data[i] = byte(value.Index(i).Uint())
+			}
+			return data, nil
+		}
+		list := make([]any, value.Len())
+		for i := 0; i < len(list) && err == nil; i++ {
+			list[i], err = exact(value.Index(i))
+		}
+		return list, err
+	case reflect.Map:
+		fields := map[string]any{}
+		for entry := value.MapRange(); err == nil && entry.Next(); {
+			fields[entry.Key().String()], err = exact(entry.Value())
+		}
+		return fields, err
+	case reflect.Struct:
+		return nil, errors.New("a struct's bytes would be garbled: use Fields for " + value.Type().String())
+	}
+	return value.Interface(), nil
 }
 
 // Data is any bytes, in the form in which the gateway takes and gives them. Null becomes nil.
@@ -44,7 +78,7 @@ func (d Data) MarshalJSON() ([]byte, error) {
 	if utf8.Valid(d) {
 		return json.Marshal(string(d))
 	}
-	return json.Marshal(Fields{"base64": []byte(d)})
+	return json.Marshal(map[string][]byte{"base64": d})
 }
 
 // UnmarshalJSON reads either form.

@@ -15,6 +15,18 @@ func TestFieldsKeepTheirBytes(t *testing.T) {
 	}
 }
 
+func TestNestedFieldsKeepTheirBytes(t *testing.T) {
+	put := map[string]any{"key": "\xff", "value": []byte("tea")}
+	got, err := Fields{"operations": []Fields{{"put": put}}, "once": nil}.encode()
+	want := `{"once":null,"operations":[{"put":{"key":{"base64":"/w=="},"value":"tea"}}]}`
+	if string(got) != want {
+		t.Fatalf("got %s, %v", got, err)
+	}
+	if got, err := (Fields{"calls": []struct{ Request []byte }{{}}}).encode(); err == nil {
+		t.Fatalf("a struct became %s", got)
+	}
+}
+
 func TestNothingCommitsEarlyOrAfterAProxysError(t *testing.T) {
 	sent := ""
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
