@@ -76,8 +76,17 @@ os.register_at_fork(
 )
 
 
+#: Every path that has been this process's default socket.
+default_sockets: set[str] = set()
+#: While a test has a cluster of its own, connections to those paths go there.
+redirects: dict[str, str] = {}
+
+
 def socket_path(given: Path | None) -> str:
-    return os.fspath(given or os.environ.get("AMALGAM_SOCKET", "/run/amalgam/socket"))
+    path = os.fspath(given or os.environ.get("AMALGAM_SOCKET", "/run/amalgam/socket"))
+    if not given:
+        default_sockets.add(path)
+    return redirects.get(path, path)
 
 
 def as_bytes(data: bytes | str) -> bytes:

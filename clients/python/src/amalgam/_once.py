@@ -46,6 +46,11 @@ class Once:
     ) -> None:
         if not keep > 0:
             raise ValueError(f"`keep` must be a positive number of seconds, not {keep}")
+        if isinstance(at, str | bytes):
+            raise TypeError(
+                "`at` needs a host and the name of a store, such as (1, 'stock'). "
+                f"For the service {at!r}, give its first host and the name of its server"
+            )
         self._has_request = request is not None
         fingerprint = hashlib.sha256(as_bytes(b"" if request is None else request)).digest()
         self._request = store_pb2.FindResult(key=as_bytes(key), fingerprint=fingerprint)

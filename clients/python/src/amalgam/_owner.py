@@ -91,6 +91,7 @@ class _Connection:
 
     def __init__(self) -> None:
         self.link: Link | None = None
+        self.path = ""
         self.connecting = asyncio.Lock()
 
     def __del__(self) -> None:
@@ -345,8 +346,11 @@ class AsyncHost:
     async def _link(self) -> Link:
         connection = self._connection()
         async with connection.connecting:
+            path = socket_path(self.socket)
+            if connection.link and connection.path != path:
+                connection.link.close()
             if connection.link is None or connection.link.closed.done():
-                connection.link = await Link.open(self.socket)
+                connection.link, connection.path = await Link.open(path), path
             return connection.link
 
     def _connection(self) -> _Connection:

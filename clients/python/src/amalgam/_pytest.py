@@ -4,12 +4,20 @@ from collections.abc import Iterator
 
 import pytest
 
+from ._link import default_sockets, redirects, socket_path
 from .testing import Cluster
 
 
 @pytest.fixture
 def amalgam_cluster(monkeypatch: pytest.MonkeyPatch) -> Iterator[Cluster]:
-    """An empty cluster of one host, which `AMALGAM_SOCKET` names."""
+    """An empty cluster of one host, which `AMALGAM_SOCKET` names.
+
+    A `Host` that was made earlier for the default socket, as at an import, uses it too.
+    """
     with Cluster() as cluster:
-        monkeypatch.setenv("AMALGAM_SOCKET", str(cluster.socket()))
+        own = str(cluster.socket())
+        for path in default_sockets | {socket_path(None)}:
+            monkeypatch.setitem(redirects, path, own)
+        default_sockets.add(own)
+        monkeypatch.setenv("AMALGAM_SOCKET", own)
         yield cluster
