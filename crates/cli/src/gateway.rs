@@ -4,6 +4,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
+    sync::Arc,
     time::Duration,
 };
 
@@ -16,9 +17,13 @@ use nix::sys::{
     resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit},
     signal::{SigSet, Signal},
 };
+use rustls::ServerConfig;
 use tokio::net::TcpListener;
 
-use crate::{inspect::INSTALLED_SOCKET, operate::daemon::Logging, postgres::read_password};
+use crate::{
+    address::when_free, inspect::INSTALLED_SOCKET, operate::daemon::Logging,
+    postgres::read_password,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -65,7 +70,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn serve(args: Args) -> Result<ExitCode> {
-    let listener = crate::address::when_free(&args.listen, async || args.listener().await).await;
+    let (socket, idle) = (SocketPath::new(&args.socket)?, Duration::from_millis(args.idle_ms));
+    let listener = args.listener_when_free(socket.as_path()).await;
     let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
     let kinds = [
         (args.store, ServiceKind::Store(Recoverable)),
@@ -74,18 +80,28 @@ async fn serve(args: Args) -> Result<ExitCode> {
     ];
     let services =
         kinds.into_iter().flat_map(|(names, kind)| names.into_iter().map(move |it| (it, kind)));
-    let (socket, idle) = (SocketPath::new(&args.socket)?, Duration::from_millis(args.idle_ms));
     match amalgam_gateway::serve(socket.as_path(), listener, services.collect(), idle).await? {}
 }
 
 impl Args {
-    async fn listener(&self) -> Result<Listener> {
-        let password = self.password_file.as_deref().map(read_password).transpose()?;
+    async fn listener_when_free(&self, socket: &Path) -> Result<Listener> {
         let tls = self.tls.server_config()?;
+        let names = [&self.store, &self.volatile_store, &self.stateless];
+        let names = Vec::from_iter(names.into_iter().flatten().map(String::as_str));
+        let password = || self.password_file.as_deref().map(read_password).transpose();
+        let listen = async |it: &Option<String>| self.listener(it.as_deref(), tls.clone()).await;
+        when_free(&self.listen, (socket, &names), password, listen).await
+    }
+
+    async fn listener(
+        &self,
+        password: Option<&str>,
+        tls: Option<Arc<ServerConfig>>,
+    ) -> Result<Listener> {
         if self.listen.contains('/') && !self.listen.contains("://") {
             let socket = bind_unix(Path::new(&self.listen)).await?;
             tracing::info!("listening on {}", self.listen);
-            return Ok(Listener::unix(socket, password.as_deref())?.with_tls(tls));
+            return Ok(Listener::unix(socket, password)?.with_tls(tls));
         }
         let address: SocketAddr =
             self.listen.parse().context("give IP:PORT, or a path such as ./gateway.sock")?;
@@ -98,6 +114,6 @@ impl Args {
         )?;
         let socket = TcpListener::bind(address).await?;
         tracing::info!("listening on {}", socket.local_addr()?);
-        Ok(Listener::tcp(socket, &password).with_tls(tls))
+        Ok(Listener::tcp(socket, password).with_tls(tls))
     }
 }

@@ -5,6 +5,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
+    sync::Arc,
     time::Duration,
 };
 
@@ -18,8 +19,9 @@ use nix::sys::{
     resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit},
     signal::{SigSet, Signal},
 };
+use rustls::ServerConfig;
 
-use crate::{inspect::INSTALLED_SOCKET, operate::daemon::Logging};
+use crate::{address::when_free, inspect::INSTALLED_SOCKET, operate::daemon::Logging};
 
 const PORT: u16 = 6432;
 const SOCKET_PREFIX: &str = ".s.PGSQL.";
@@ -79,6 +81,12 @@ pub struct Args {
     logging: Logging,
 }
 
+#[derive(Clone)]
+struct Passwords {
+    password: Option<String>,
+    reader_password: Option<String>,
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     let _logs = args.logging.start()?;
     // Logging holds this signal back for a daemon's orderly stop. The proxy may end at any time.
@@ -95,7 +103,10 @@ async fn serve(args: Args) -> Result<()> {
     if args.release {
         return Ok(amalgam_postgres::release(&args.socket, &args.name, database).await?);
     }
-    let listener = crate::address::when_free(&args.listen, async || args.listener().await).await?;
+    let tls = args.tls.server_config()?;
+    let listen = async |it: &Passwords| args.listener(it, tls.clone()).await;
+    let names = (args.socket.as_path(), &[args.name.as_str()][..]);
+    let listener = when_free(&args.listen, names, || args.passwords(), listen).await?;
     let timeout = Duration::from_secs(args.timeout);
     match proxy::serve(&args.socket, &args.name, database, listener, timeout).await? {}
 }
@@ -121,7 +132,7 @@ impl Args {
         Ok(if self.moved { database.moved() } else { database })
     }
 
-    async fn listener(&self) -> Result<Listener> {
+    fn passwords(&self) -> Result<Passwords> {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
         let reader_password =
             self.reader_password_file.as_deref().map(read_password).transpose()?;
@@ -129,7 +140,15 @@ impl Args {
             reader_password.is_none() || reader_password != password,
             "--reader-password-file must have another password than --password-file"
         );
-        let tls = self.tls.server_config()?;
+        Ok(Passwords { password, reader_password })
+    }
+
+    async fn listener(
+        &self,
+        passwords: &Passwords,
+        tls: Option<Arc<ServerConfig>>,
+    ) -> Result<Listener> {
+        let Passwords { password, reader_password } = passwords.clone();
         let listener = if let Ok(address) = self.listen.parse::<SocketAddr>() {
             ensure!(
                 address.ip().is_loopback() || self.allow_remote || tls.is_some(),

@@ -1,8 +1,8 @@
 //! JSON bodies, and bytes within them.
 
 use std::{
+    fmt,
     sync::{Arc, OnceLock},
-    time::Duration,
 };
 
 use amalgam::Bytes;
@@ -12,15 +12,13 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use data_encoding::BASE64;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::timeout;
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{self, DeserializeOwned, MapAccess, Visitor, value::MapAccessDeserializer},
+};
 use utoipa::ToSchema;
 
-use crate::problem::Failure;
-
-/// Room for the largest payload, even if JSON escapes each of its bytes.
-pub const BODY_BYTES_MAX: usize = 8 << 20;
-const BODY_TIME_MAX: Duration = Duration::from_secs(30);
+use crate::{bodies, problem::Failure};
 
 /// A body. A request needs no content type, so that `curl -d` works, and an empty one means `{}`.
 pub struct Json<T>(pub T);
@@ -33,10 +31,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
         let raw = request.extensions().get::<RawBody>().cloned();
-        let body = timeout(BODY_TIME_MAX, Bytes::from_request(request, &()))
-            .await
-            .map_err(|_| Failure::refused(StatusCode::REQUEST_TIMEOUT, "the body took too long"))?
-            .map_err(|error| Failure::refused(error.status(), error.body_text()))?;
+        let body = bodies::read(request).await?;
         if let Some(raw) = raw {
             _ = raw.set(body.clone());
         }
@@ -60,12 +55,46 @@ impl<T: Serialize> IntoResponse for Json<T> {
 pub struct Empty {}
 
 /// Bytes. The gateway accepts either form, and sends a string whenever the bytes are valid UTF-8.
-#[derive(Clone, Deserialize, Hash, Serialize, ToSchema)]
+#[derive(Clone, Hash, Serialize, ToSchema)]
 #[serde(untagged, deny_unknown_fields)]
-#[serde(expecting = "expected a string, or an object with only the field `base64`")]
 pub enum Data {
     Text(String),
     Binary { base64: String },
+}
+
+/// Written out, since serde would first copy any value into a tree, and only then refuse it.
+impl<'de> Deserialize<'de> for Data {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(DataVisitor)
+    }
+}
+
+const DATA_FORMS: &str = "a string, or an object with only the field `base64`";
+
+struct DataVisitor;
+
+impl<'de> Visitor<'de> for DataVisitor {
+    type Value = Data;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(DATA_FORMS)
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Data, E> {
+        Ok(Data::Text(text.into()))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Data, A::Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Binary {
+            base64: String,
+        }
+        match Binary::deserialize(MapAccessDeserializer::new(map)) {
+            Ok(Binary { base64 }) => Ok(Data::Binary { base64 }),
+            Err(error) => Err(de::Error::custom(format_args!("expected {DATA_FORMS}: {error}"))),
+        }
+    }
 }
 
 impl Data {
@@ -96,11 +125,41 @@ impl From<Bytes> for Data {
 }
 
 /// An integer of 64 bits. Write it as a string if your language's numbers cannot hold it.
-#[derive(Deserialize, ToSchema)]
-#[serde(untagged, expecting = "expected an integer of 64 bits, as a number or a string")]
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
 pub enum Integer {
     Number(i64),
     Text(String),
+}
+
+/// Written out for the same reason as [`Data`]'s.
+impl<'de> Deserialize<'de> for Integer {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(IntegerVisitor)
+    }
+}
+
+struct IntegerVisitor;
+
+impl Visitor<'_> for IntegerVisitor {
+    type Value = Integer;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an integer of 64 bits, as a number or a string")
+    }
+
+    fn visit_i64<E: de::Error>(self, number: i64) -> Result<Integer, E> {
+        Ok(Integer::Number(number))
+    }
+
+    fn visit_u64<E: de::Error>(self, number: u64) -> Result<Integer, E> {
+        let too_large = |_| E::invalid_value(de::Unexpected::Unsigned(number), &self);
+        number.try_into().map(Integer::Number).map_err(too_large)
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Integer, E> {
+        Ok(Integer::Text(text.into()))
+    }
 }
 
 impl Integer {

@@ -8,6 +8,7 @@
 
 mod api;
 mod attendance;
+mod bodies;
 mod json;
 mod listener;
 mod problem;
@@ -15,10 +16,17 @@ mod repeats;
 mod services;
 mod sessions;
 
-use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use amalgam::{Error, Host, Result};
 use futures::{FutureExt, future::select_all};
+use tokio::sync::OnceCell;
 
 pub use self::{listener::Listener, services::ServiceKind};
 use self::{services::Service, sessions::Sessions};
@@ -28,14 +36,27 @@ const PATIENCE: Duration = Duration::from_secs(15);
 
 /// What all requests share.
 struct Gateway {
-    host: Host,
+    socket: PathBuf,
+    host: OnceCell<Host>,
     sessions: Arc<Sessions>,
     /// By name. The one with the empty name lets a client join a transaction only to call others.
     services: HashMap<String, Arc<Service>>,
 }
 
+impl Gateway {
+    /// It connects at the first request that finds the daemon, and from then on keeps connecting by itself.
+    async fn host(&self) -> Result<&Host> {
+        if let Some(host) = self.host.get() {
+            return Ok(host);
+        }
+        // Not within the cell, where requests would take turns to wait for a daemon that stands still.
+        let host = Host::connect(&self.socket).await?.with_patience(PATIENCE);
+        Ok(self.host.get_or_init(async || host).await)
+    }
+}
+
 /// Serves the API and these services, through any number of restarts of the daemon. Returns only if
-/// the daemon is away at the start, or refuses this user or one of the names.
+/// the daemon refuses this user or one of the names.
 ///
 /// `idle` is how long a client may be silent, unless it asks for another limit.
 pub async fn serve(
@@ -44,7 +65,6 @@ pub async fn serve(
     named: Vec<(String, ServiceKind)>,
     idle: Duration,
 ) -> Result<Infallible> {
-    let host = Host::connect(socket).await?.with_patience(PATIENCE);
     let sessions = Arc::new(Sessions::new(idle));
     let (mut services, mut tasks) = (HashMap::new(), Vec::new());
     for (name, kind) in named.into_iter().chain([(String::new(), ServiceKind::Stateless)]) {
@@ -54,7 +74,8 @@ pub async fn serve(
         }
         tasks.push(async move { service.serve(socket, &name).await }.boxed_local());
     }
-    let router = api::router(Gateway { host, sessions, services });
+    let router =
+        api::router(Gateway { socket: socket.into(), host: OnceCell::new(), sessions, services });
     tasks.push(listener.serve(router).map(Ok).boxed_local());
     select_all(tasks).await.0
 }

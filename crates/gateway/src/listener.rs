@@ -31,7 +31,10 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tower::ServiceExt;
 
-use crate::problem::Failure;
+use crate::{
+    bodies::{Bodies, Share},
+    problem::Failure,
+};
 
 /// Only a connection that has been let in counts, so that strangers cannot use up the room.
 const CONNECTIONS_MAX: usize = 4096;
@@ -49,6 +52,7 @@ pub struct Listener {
     password: Option<Arc<str>>,
     tls: Option<TlsAcceptor>,
     room: Arc<Semaphore>,
+    bodies: Bodies,
     /// Each of the newest connections notices when its sender is dropped.
     newest: VecDeque<oneshot::Sender<()>>,
 }
@@ -73,7 +77,7 @@ impl Listener {
     fn new(socket: Socket, password: Option<&str>) -> Self {
         let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
         let password = password.map(Into::into);
-        Self { socket, password, tls: None, room, newest: VecDeque::new() }
+        Self { socket, password, tls: None, room, bodies: Bodies::new(), newest: VecDeque::new() }
     }
 
     /// With a config, every client must speak TLS.
@@ -112,7 +116,7 @@ impl Listener {
         // Only its readiness is used, which is the same for any kind of socket.
         let watched = UnixStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
         let (room, password, tls) = (self.room.clone(), self.password.clone(), self.tls.clone());
-        let (newcomer, displaced) = oneshot::channel();
+        let (bodies, (newcomer, displaced)) = (self.bodies.clone(), oneshot::channel());
         self.newest.truncate(NEWCOMERS_MAX - 1);
         self.newest.push_front(newcomer);
         tokio::spawn(async move {
@@ -128,7 +132,9 @@ impl Listener {
                 }
                 Ok(router.clone())
             };
-            let service = service_fn(|it: Request<Incoming>| respond(admit(it.headers()), it));
+            let service = service_fn(|it: Request<Incoming>| {
+                respond(admit(it.headers()), bodies.share(), it)
+            });
             let mut http = http1::Builder::new();
             http.timer(TokioTimer::new())
                 .header_read_timeout(UNUSED_TIME_MAX)
@@ -164,8 +170,10 @@ async fn hang_up(socket: &UnixStream) {
 
 async fn respond(
     admitted: Result<Router, Failure>,
-    request: Request<Incoming>,
+    share: Share,
+    mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
+    request.extensions_mut().insert(share.clone());
     let response = match admitted {
         Ok(router) => router.oneshot(request).await?,
         Err(failure) => {

@@ -193,3 +193,22 @@ async fn owners_trace_reaches_the_handler() {
     };
     assert_eq!(tokio::join!(gateway.send(request, calls.to_string()), handle).0.0, 200);
 }
+
+#[tokio::test]
+async fn a_repeat_gets_the_saved_replies_however_it_spells_its_bytes() {
+    let (fleet, gateway) = start(&[]).await;
+    let encoded = json!({"base64": "Z2V0IGs="});
+    let order = |key: &str, request: &serde_json::Value| {
+        let once = json!({"key": key, "host": 1, "store": "cells"});
+        json!({"calls": [{"host": 1, "service": "cells", "request": request}], "once": once})
+    };
+    gateway.ok("/v1/transact", order("new", &encoded)).await;
+    // As release 0.4.0 has saved it.
+    let spelled = r#"[{"host":1,"service":"cells","request":{"base64":"Z2V0IGs="}}]"#;
+    let once = amalgam::Once::new("old", (1, "cells")).with_request(spelled);
+    fleet.hosts[0].transact_once(&once, |_| async { Ok(r#"[""]"#.into()) }).await.unwrap();
+    fleet.call(1, "cells", "put k 1").await;
+    for (key, request) in [("new", &json!("get k")), ("new", &encoded), ("old", &encoded)] {
+        assert_eq!(gateway.ok("/v1/transact", order(key, request)).await["replies"], json!([""]));
+    }
+}

@@ -1,6 +1,7 @@
 //! `amalgam gateway`, against real daemons. The conformance suite has the cases that it shares with the SDKs.
 
 mod batches;
+mod bodies;
 mod client;
 mod contract;
 mod examples;
@@ -17,6 +18,7 @@ mod rights;
 #[path = "../sdk/slow_socket.rs"]
 mod slow_socket;
 mod snapshots;
+mod takeovers;
 mod tokens;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

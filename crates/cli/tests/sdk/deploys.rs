@@ -163,3 +163,32 @@ async fn the_fixture_is_empty_forces_one_retry_and_leaves_nothing() {
     drop(cluster);
     assert!(host.status().await.is_err() && !socket.parent().unwrap().exists());
 }
+
+#[tokio::test]
+async fn a_forced_retry_runs_a_snapshots_work_again() {
+    let mut cluster = Cluster::start_with(BINARY, 1);
+    let (socket, host) = (cluster.socket(0), cluster.connect(0).await);
+    cluster.serve(0, "kv", store::serve(socket, "kv", Recoverable, obey)).await;
+    cluster.force_retry(0);
+    let mut ran = 0;
+    let report = |mut txn: Caller| {
+        ran += 1;
+        txn.call(0, "kv", "get tea")
+    };
+    host.snapshot([(0, "kv")], report).await.unwrap();
+    assert_eq!(ran, 2);
+}
+
+#[tokio::test]
+async fn a_second_process_of_a_service_with_standbys_is_refused_if_it_asks_not_to_wait() {
+    let fleet = Fleet::start(&[]).await;
+    let _first = fleet.spawn_store(1);
+    fleet.wait_for_server(1, "kv").await;
+    fleet.operate("service add stock --is kv@1 --standby 2").await.unwrap();
+    let mut second = amalgam(&["gateway", "--store", "kv", "--listen"]);
+    second.arg(fleet.path("gateway.sock")).arg("--socket").arg(fleet.cluster.socket(1));
+    let _second = second.stderr(std::fs::File::create(fleet.path("log")).unwrap()).spawn().unwrap();
+    let log = || std::fs::read_to_string(fleet.path("log")).unwrap();
+    eventually(async || log().contains("this process waits")).await;
+    eventually(async || fleet.ask("services").await.1[0]["successors"] == 1).await;
+}

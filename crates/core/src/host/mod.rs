@@ -61,8 +61,8 @@ pub struct Host {
     routes: Routes,
     /// Further processes of a named service, which wait until its name is free.
     spares: Vec<(SessionId, Attach)>,
-    /// Those that have asked to wait like that, whatever their service.
-    patient_sessions: std::collections::BTreeSet<SessionId>,
+    /// Whether each is to wait like that, for those that have said.
+    waits_for_name: std::collections::BTreeMap<SessionId, bool>,
     stopping: Stopping,
     lost_terms: LostTerms,
     admission: Admission,
@@ -115,7 +115,7 @@ impl Host {
             transfers: Transfers::default(),
             routes: Routes::default(),
             spares: Vec::new(),
-            patient_sessions: Default::default(),
+            waits_for_name: Default::default(),
             stopping: Stopping::default(),
             lost_terms: LostTerms::default(),
             admission: Admission::new(seed),

@@ -87,16 +87,20 @@ impl Host {
         }
     }
 
-    /// A second process waits for the name if it has asked to, or is of a named service. Any other is refused.
+    /// A second process waits for the name, or is refused, as it has asked. One that has said nothing waits only for
+    /// the name of a named service.
     pub(super) fn attach(&mut self, session: SessionId, attach: Attach) {
         let cx = &mut self.cx;
         let holder = cx.servers.named(&attach.name).map(|it| &cx.servers[it]);
-        let waits = self.patient_sessions.contains(&session)
-            || cx.config.placement.service_at(cx.config.host, &attach.name).is_some();
+        let is_of_service = |it: &Server| {
+            it.duty != Duty::Plain
+                || cx.config.placement.service_at(cx.config.host, &attach.name).is_some()
+        };
+        let waits = |it| self.waits_for_name.get(&session).map_or(is_of_service(it), |said| *said);
         if self.spares.iter().any(|(spare, _)| *spare == session) {
             cx.refuse(session, attach.tag, "this connection is already a server");
         } else if cx.servers.of(session).is_none()
-            && holder.is_some_and(|it| it.is_held() && (waits || it.duty != Duty::Plain))
+            && (attach.only_stands_by() || holder.is_some_and(|it| it.is_held() && waits(it)))
         {
             self.spares.push((session, attach));
         } else {
@@ -104,13 +108,13 @@ impl Host {
         }
     }
 
-    /// This session's Attach is to wait while another process holds the name.
-    pub fn let_wait_for_name(&mut self, session: SessionId) {
-        self.patient_sessions.insert(session);
+    /// Whether this session's Attach is to wait while another process holds the name.
+    pub fn let_wait_for_name(&mut self, session: SessionId, waits: bool) {
+        self.waits_for_name.insert(session, waits);
     }
 
     pub(super) fn offer_names_to_spares(&mut self, gone: SessionId) {
-        self.patient_sessions.remove(&gone);
+        self.waits_for_name.remove(&gone);
         let spares = std::mem::take(&mut self.spares).into_iter();
         for (spare, attach) in spares.filter(|(it, _)| *it != gone) {
             self.attach(spare, attach);

@@ -158,10 +158,15 @@ impl Host {
         }
     }
 
-    /// Aborts a transaction of this host in a way that its owner tries again.
-    pub fn force_retry(&mut self, txn: TxnId) {
+    /// Aborts a transaction of this host in a way that its owner tries again. False if it is spared, since it may be
+    /// the second transaction by which an SDK opens a snapshot, and no work would run again.
+    pub fn force_retry(&mut self, txn: TxnId) -> bool {
+        if self.txns.may_open_snapshot(&self.cx.for_txns(), txn) {
+            return false;
+        }
         let abort = Abort::new(Reason::Conflict, "an admin has asked for a retry");
         self.txns.fail(&mut self.cx.for_txns(), txn, abort);
+        true
     }
 
     /// A session that says hello is this local user's.

@@ -71,3 +71,15 @@ impl Table {
         Some(CallResult { answer, changed_nothing: Some(true) })
     }
 }
+
+impl super::Manager {
+    /// Whether it is a snapshot whose owner has an earlier one open. This looks at every branch, so it is only for tests.
+    pub fn may_open_snapshot(&self, cx: &TxnContext, txn: TxnId) -> bool {
+        let owner_of = |txn| {
+            let is_open = self.table.is_active(txn) && is_snapshot(cx.marks.of(txn));
+            self.table.get(txn).filter(|_| is_open)?.owner()?.session()
+        };
+        let mut earlier = self.table.iter().map(|it| it.txn()).filter(|&it| it < txn);
+        owner_of(txn).is_some_and(|owner| earlier.any(|it| owner_of(it) == Some(owner)))
+    }
+}

@@ -189,10 +189,11 @@ impl Sessions {
                 return Ok(());
             }
             Request::Commit(it) if self.aborts_next_commit && host.is_active(it.txn) => {
-                self.aborts_next_commit = false;
-                host.force_retry(it.txn);
+                self.aborts_next_commit = !host.force_retry(it.txn);
             }
-            Request::Hello(it) if it.waits_for_name() => host.let_wait_for_name(id),
+            Request::Hello(it) if it.waits_for_name.is_some() => {
+                host.let_wait_for_name(id, it.waits_for_name())
+            }
             _ => {}
         }
         if let (Request::Terminate(it), Some(session)) = (&request, self.open.get(&id)) {

@@ -9,7 +9,10 @@ use super::{
     Handle, InPath, Response, Routes,
     store::{Add, Added, Delete, Entry, Found, Get, Publish, Slice},
 };
-use crate::json::{BODY_BYTES_MAX, Empty, Json};
+use crate::{
+    bodies::BODY_BYTES_MAX,
+    json::{Empty, Json},
+};
 
 /// After so many operations, the gateway's other clients get a turn.
 const TURN: usize = 1024;

@@ -46,6 +46,11 @@ impl Call {
         reply.map(Data::from)
     }
 
+    /// The same call, with its request as a string if that is UTF-8, and otherwise as base64.
+    pub fn respelled(self) -> Result<Self> {
+        Ok(Self { request: self.request.decode()?.into(), ..self })
+    }
+
     pub fn add_to(self, plan: &mut Plan) -> Result<()> {
         let request = self.request.decode()?;
         match self.host {

@@ -123,7 +123,7 @@ impl Handle {
             Some(Err(Error::Aborted(abort))) => self.report(abort).await?,
             Some(ending) => ending?,
             None => match owned_txn(&self.text) {
-                Some(txn) if self.gateway.host.resolve(txn).await? => {}
+                Some(txn) if self.gateway.host().await?.resolve(txn).await? => {}
                 Some(_) => return Ok(Ending::Unchanged),
                 None if is_handlers(&self.text) => {
                     return Err(Error::Refused("this handler's call is over".into()));
@@ -137,7 +137,7 @@ impl Handle {
     /// Fails with the abort, unless the transaction had committed before this machine was rolled back.
     pub async fn report(&self, abort: Abort) -> Result<()> {
         match owned_txn(&self.text) {
-            Some(txn) if self.gateway.host.resolve(txn).await? => Ok(()),
+            Some(txn) if self.gateway.host().await?.resolve(txn).await? => Ok(()),
             _ => Err(abort.into()),
         }
     }

@@ -32,7 +32,8 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use self::handle::{ANSWERED, Handle, NUMBER, has_committed};
 use crate::{
     Gateway,
-    json::{BODY_BYTES_MAX, Json},
+    bodies::BODY_BYTES_MAX,
+    json::Json,
     problem::{Failure, Problem},
 };
 
@@ -137,7 +138,8 @@ struct Status {
 /// Say whether the gateway is ready.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(State(gateway): Shared) -> Response<Status> {
-    let is_open = match gateway.host.status().await {
+    let host = gateway.host().await?;
+    let is_open = match host.status().await {
         // Only an inspector is told whether its host is open.
         Err(amalgam::Error::Refused(_)) => true,
         status => status?.open,
@@ -146,5 +148,5 @@ async fn status(State(gateway): Shared) -> Response<Status> {
         gateway.services.iter().map(|(name, it)| (name.clone(), it.is_open())).collect();
     let is_joinable = services.remove("") == Some(true);
     let ready = is_open && is_joinable;
-    Ok(Json(Status { host: gateway.host.id(), ready, services }))
+    Ok(Json(Status { host: host.id(), ready, services }))
 }

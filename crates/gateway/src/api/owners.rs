@@ -24,6 +24,8 @@ use crate::{
 const IDLE_MS_MAX: u32 = 3_600_000;
 const SAVED_BYTES_MAX: usize = 256 << 10;
 const CALLS_MAX: usize = 64;
+/// How a store's rejection of an idempotency key ends, if that was saved with other calls.
+const ANOTHER_REQUEST: &str = "was used for another request";
 
 pub fn routes() -> Routes {
     Routes::default()
@@ -38,14 +40,14 @@ pub fn routes() -> Routes {
 }
 
 impl Gateway {
-    pub(super) fn host_with(
+    pub(super) async fn host_with(
         &self,
         timeout_ms: Option<NonZeroU32>,
         label: Option<String>,
         birth_host: Option<u32>,
         headers: &HeaderMap,
-    ) -> Host {
-        let mut host = self.host.clone();
+    ) -> Result<Host> {
+        let mut host = self.host().await?.clone();
         if let Some(ms) = timeout_ms {
             host = host.with_timeout(Duration::from_millis(ms.get().into()));
         }
@@ -58,7 +60,7 @@ impl Gateway {
         if let Some(parent) = headers.get("traceparent").and_then(|it| it.to_str().ok()) {
             host = host.with_traceparent(parent);
         }
-        host
+        Ok(host)
     }
 
     fn idle(&self, idle_ms: Option<u32>) -> Result<Duration> {
@@ -166,6 +168,7 @@ async fn begin(
     let idle = gateway.idle(it.idle_ms)?;
     let host = gateway
         .host_with(it.timeout_ms, it.label, it.birth_host, &headers)
+        .await?
         .with_yielding(it.can_yield);
     let host = it.snapshot.map(|stores| host.with_snapshot(stores)).unwrap_or(host);
     let txn = host.begin_aged(it.age).await?;
@@ -248,7 +251,7 @@ struct TakeOver {
     request_body = TakeOver, responses((status = OK, body = Begun)))]
 async fn take_over(State(gateway): Shared, Json(it): Json<TakeOver>) -> Response<Begun> {
     let idle = gateway.idle(it.idle_ms)?;
-    gateway.own(gateway.host.take_over(&it.token).await?, idle)
+    gateway.own(gateway.host().await?.take_over(&it.token).await?, idle)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -271,7 +274,7 @@ enum Outcome {
     responses((status = OK, body = Known)))]
 async fn outcome(State(gateway): Shared, Segment(id): Segment) -> Response<Known> {
     let id = id.parse::<amalgam::Receipt>().map_err(|error| Error::Refused(error.to_string()))?;
-    let outcome = match gateway.host.outcome_of_receipt(id).await? {
+    let outcome = match gateway.host().await?.outcome_of_receipt(id).await? {
         Effect::Undecided => Outcome::Undecided,
         Effect::TookEffect => Outcome::TookEffect,
         Effect::NoEffect => Outcome::NoEffect,
@@ -334,7 +337,7 @@ async fn transact(
         return Err(Error::Refused(format!("one request may have {CALLS_MAX} calls")).into());
     }
     let (host, calls) =
-        (gateway.host_with(it.timeout_ms, it.label, it.birth_host, &headers), &it.calls);
+        (gateway.host_with(it.timeout_ms, it.label, it.birth_host, &headers).await?, &it.calls);
     let work = |txn: Caller| async move {
         let mut replies = Vec::new();
         for call in calls {
@@ -352,10 +355,18 @@ async fn transact(
     let Some(once) = it.once else {
         return Ok(Json(Replies { replies: host.transact(work).await? }));
     };
-    let request = serde_json::to_vec(calls).expect("it has only strings and numbers");
-    let once = amalgam::Once::from(once).with_request(request);
-    let saving = |txn| async move { pack(work(txn).await?) };
-    Ok(Json(Replies { replies: unpack(&host.transact_once(&once, saving).await?)? }))
+    let (once, saving) = (amalgam::Once::from(once), |txn| async move { pack(work(txn).await?) });
+    let spell =
+        |calls: &[Call]| serde_json::to_vec(calls).expect("it has only strings and numbers");
+    let request = spell(&calls.iter().cloned().map(Call::respelled).collect::<Result<Vec<_>>>()?);
+    let mut saved = host.transact_once(&once.clone().with_request(&request), saving).await;
+    // Release 0.4.0 has saved its keys with the request as the client had spelled it.
+    if matches!(&saved, Err(Error::Rejected(why)) if why.ends_with(ANOTHER_REQUEST))
+        && spell(calls) != request
+    {
+        saved = host.transact_once(&once.with_request(spell(calls)), saving).await;
+    }
+    Ok(Json(Replies { replies: unpack(&saved?)? }))
 }
 
 /// Replies are saved as JSON, which earlier releases can read too. If that is too long, each is saved as

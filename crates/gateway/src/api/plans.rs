@@ -50,8 +50,10 @@ async fn plan(
     headers: HeaderMap,
     Json(it): Json<Plan>,
 ) -> Response<Committed> {
-    let (host, mut plan) =
-        (gateway.host_with(it.timeout_ms, it.label, it.birth_host, &headers), amalgam::Plan::new());
+    let (host, mut plan) = (
+        gateway.host_with(it.timeout_ms, it.label, it.birth_host, &headers).await?,
+        amalgam::Plan::new(),
+    );
     it.calls.into_iter().try_for_each(|call| call.add_to(&mut plan))?;
     let committed = match it.once {
         Some(once) => host.run_plan_once(&once.into(), &plan).await?,

@@ -106,6 +106,8 @@ impl Listener {
 
 /// Listens on a Unix socket that every user can reach. A dead process's socket is replaced.
 pub async fn bind_unix(path: &Path) -> io::Result<UnixListener> {
+    // Otherwise two could both find the socket dead, and the second would remove the first one's.
+    let _turn = lock_beside(path)?;
     let is_socket = fs::symlink_metadata(path).is_ok_and(|it| it.file_type().is_socket());
     let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
     if is_socket && UnixStream::connect(path).await.is_err_and(is_refused) {
@@ -114,4 +116,34 @@ pub async fn bind_unix(path: &Path) -> io::Result<UnixListener> {
     let socket = UnixListener::bind(path)?;
     fs::set_permissions(path, fs::Permissions::from_mode(0o666))?;
     Ok(socket)
+}
+
+/// The file stays, since to remove it would be the same race. It may be another user's, so it is only read.
+fn lock_beside(path: &Path) -> io::Result<fs::File> {
+    let path = path.with_added_extension("amalgam-lock");
+    let file = match fs::File::create_new(&path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => fs::File::open(&path)?,
+        created => created?,
+    };
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(fs::TryLockError::WouldBlock) => Err(io::ErrorKind::AddrInUse.into()),
+        Err(fs::TryLockError::Error(error)) => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_one_process_at_a_time_replaces_a_dead_socket() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("socket");
+        drop(bind_unix(&path).await.unwrap());
+        let rival = lock_beside(&path).unwrap();
+        assert_eq!(bind_unix(&path).await.unwrap_err().kind(), io::ErrorKind::AddrInUse);
+        drop(rival);
+        bind_unix(&path).await.unwrap();
+    }
 }

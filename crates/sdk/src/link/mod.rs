@@ -62,6 +62,7 @@ struct State {
     closed: bool,
     has_voted_volatile: bool,
     is_expelled: bool,
+    has_attached: bool,
     /// The term in which its cluster began, if that was restored or rescued.
     first_term: u64,
     takes_attendance: bool,
@@ -138,22 +139,21 @@ impl Drop for Closer {
 impl Link {
     /// Connects, and waits to be welcomed.
     pub async fn open(path: &Path) -> Result<(Self, Socket, Welcome)> {
-        Self::open_as_server(path, false).await
+        Self::open_as_server(path, None).await
     }
 
     /// The same, and says whether its Attach is to wait while another process holds the name.
-    pub async fn open_as_server(path: &Path, waits: bool) -> Result<(Self, Socket, Welcome)> {
+    pub async fn open_as_server(
+        path: &Path,
+        waits: Option<bool>,
+    ) -> Result<(Self, Socket, Welcome)> {
         let stream = Stream::connect(path).await;
         let stream = stream.map_err(|error| lost(format!("{}: {error}", path.display())))?;
         let state = Arc::new(Mutex::new(State { writer: stream.writer(), ..State::default() }));
         let link = Self(Arc::new(Closer(state.clone())));
         let mut socket =
             Socket { stream, state, incoming: BytesMut::new(), notices: VecDeque::new() };
-        link.send(Hello {
-            version: VERSION,
-            hides_ids: Some(true),
-            waits_for_name: waits.then_some(true),
-        });
+        link.send(Hello { version: VERSION, hides_ids: Some(true), waits_for_name: waits });
         let first = socket.run(|_, notices| notices.pop_front().map_or(Poll::Pending, Poll::Ready));
         match first.await? {
             Notice::Welcome(welcome) => {
@@ -242,6 +242,11 @@ impl Link {
     /// Whether its server has kept committed changes in memory only, or was about to.
     pub fn has_voted_volatile(&self) -> bool {
         self.state().has_voted_volatile
+    }
+
+    /// Whether the daemon has given it a server's name.
+    pub fn has_attached(&self) -> bool {
+        self.state().has_attached
     }
 
     /// Whether the daemon has closed the connection for a rule that was broken or a limit.
@@ -345,8 +350,10 @@ impl Socket {
         if let Notice::PlanReport(report) = notice {
             return lock(&self.state).keep_report(report);
         }
-        if let Notice::Refused(Refused { tag: 0, .. }) = notice {
-            lock(&self.state).is_expelled = true;
+        match notice {
+            Notice::Refused(Refused { tag: 0, .. }) => lock(&self.state).is_expelled = true,
+            Notice::Attached(_) => lock(&self.state).has_attached = true,
+            _ => {}
         }
         let question = notice.tag().and_then(|tag| lock(&self.state).questions.remove(&tag));
         let Some(question) = question else { return self.notices.push_back(notice) };

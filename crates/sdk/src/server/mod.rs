@@ -26,6 +26,7 @@ use bytes::Bytes;
 pub use self::{
     door::Door,
     log::{Log, Scan},
+    reconnect::stand_by,
     waits::{Arrival, Waiting, Waits},
 };
 pub(crate) use self::{

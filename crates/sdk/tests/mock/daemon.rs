@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use amalgam_wire::{
     TxnId,
     frame::Framed,
-    local::{Attach, Attached, Invoke, Notice, Request, Welcome},
+    local::{Attach, Attached, Hello, Invoke, Notice, Request, Welcome},
 };
 use bytes::BytesMut;
 use tempfile::TempDir;
@@ -28,6 +28,7 @@ pub(crate) use hears;
 pub struct Daemon {
     stream: UnixStream,
     incoming: BytesMut,
+    listener: UnixListener,
     _directory: TempDir,
 }
 
@@ -53,10 +54,21 @@ impl Daemon {
         let listener = UnixListener::bind(&path).unwrap();
         tokio::spawn(client(path));
         let (stream, _) = listener.accept().await.unwrap();
-        let mut daemon = Self { stream, incoming: BytesMut::new(), _directory: directory };
+        let mut daemon =
+            Self { stream, incoming: BytesMut::new(), listener, _directory: directory };
         hears!(daemon, Hello);
         daemon.tell(welcome).await;
         daemon
+    }
+
+    /// Closes the connection, and welcomes the next.
+    pub async fn restart(&mut self) -> Hello {
+        // The client may have closed it already.
+        _ = self.stream.shutdown().await;
+        (self.stream, self.incoming) = (self.listener.accept().await.unwrap().0, BytesMut::new());
+        let hello = hears!(self, Hello);
+        self.tell(Welcome::default()).await;
+        hello
     }
 
     /// Lets a server attach, with an empty log.

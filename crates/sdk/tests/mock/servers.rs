@@ -103,3 +103,18 @@ async fn a_handler_confirms_within_its_call_and_may_still_reject() {
         .await;
     assert_eq!(answer_to(&mut daemon, 7).await, Answer::Rejected("no".into()));
 }
+
+#[tokio::test]
+async fn a_waiting_process_lets_the_holder_take_its_name_back_after_a_restart_of_the_daemon() {
+    let mut daemon = start_store().await;
+    let (tag, why) = (hears!(daemon, Attach).tag, amalgam_wire::NAME_IS_HELD.into());
+    daemon.tell(amalgam_wire::local::Refused { tag, why }).await;
+    assert!(daemon.restart().await.waits_for_name());
+    hears!(daemon, Attach);
+    // The second restart comes while it holds back.
+    daemon.restart().await;
+    let restarted = std::time::Instant::now();
+    daemon.restart().await;
+    hears!(daemon, Attach);
+    assert!(restarted.elapsed().as_secs() >= 3);
+}

@@ -21,7 +21,7 @@ CAUTION_WARY: Caution
 CAUTION_JAMMED: Caution
 
 class RequestFrame(_message.Message):
-    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "ask_first_host", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "attendance", "locks_kept", "write", "force", "scan", "move_tail", "follow", "cut_marked", "previewed", "deadlock", "ask_status", "inspect", "reload", "seize", "terminate")
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "ask_first_host", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "attendance", "locks_kept", "ask_rights", "write", "force", "scan", "move_tail", "follow", "cut_marked", "previewed", "deadlock", "ask_status", "inspect", "reload", "seize", "terminate")
     HELLO_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
@@ -43,6 +43,7 @@ class RequestFrame(_message.Message):
     QUIT_FIELD_NUMBER: _ClassVar[int]
     ATTENDANCE_FIELD_NUMBER: _ClassVar[int]
     LOCKS_KEPT_FIELD_NUMBER: _ClassVar[int]
+    ASK_RIGHTS_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
@@ -77,6 +78,7 @@ class RequestFrame(_message.Message):
     quit: Quit
     attendance: Attendance
     locks_kept: LocksKept
+    ask_rights: AskRights
     write: Write
     force: Force
     scan: Scan
@@ -90,10 +92,10 @@ class RequestFrame(_message.Message):
     reload: Reload
     seize: Seize
     terminate: Terminate
-    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., attendance: _Optional[_Union[Attendance, _Mapping]] = ..., locks_kept: _Optional[_Union[LocksKept, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., attendance: _Optional[_Union[Attendance, _Mapping]] = ..., locks_kept: _Optional[_Union[LocksKept, _Mapping]] = ..., ask_rights: _Optional[_Union[AskRights, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
-    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "plan_report", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "keep_locks", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "bookmark", "deadlock", "status", "inspected", "reloaded", "recalled")
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "plan_report", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "keep_locks", "caller_rights", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "bookmark", "deadlock", "status", "inspected", "reloaded", "recalled")
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
@@ -110,6 +112,7 @@ class NoticeFrame(_message.Message):
     BEQUEATH_FIELD_NUMBER: _ClassVar[int]
     INTERRUPT_FIELD_NUMBER: _ClassVar[int]
     KEEP_LOCKS_FIELD_NUMBER: _ClassVar[int]
+    CALLER_RIGHTS_FIELD_NUMBER: _ClassVar[int]
     FORCED_FIELD_NUMBER: _ClassVar[int]
     SCANNED_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_WANTED_FIELD_NUMBER: _ClassVar[int]
@@ -138,6 +141,7 @@ class NoticeFrame(_message.Message):
     bequeath: Bequeath
     interrupt: Interrupt
     keep_locks: KeepLocks
+    caller_rights: CallerRights
     forced: Forced
     scanned: Scanned
     checkpoint_wanted: CheckpointWanted
@@ -150,7 +154,7 @@ class NoticeFrame(_message.Message):
     inspected: _inspect_pb2.Inspected
     reloaded: Reloaded
     recalled: Recalled
-    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., plan_report: _Optional[_Union[PlanReport, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., keep_locks: _Optional[_Union[KeepLocks, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ..., recalled: _Optional[_Union[Recalled, _Mapping]] = ...) -> None: ...
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., plan_report: _Optional[_Union[PlanReport, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., keep_locks: _Optional[_Union[KeepLocks, _Mapping]] = ..., caller_rights: _Optional[_Union[CallerRights, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ..., recalled: _Optional[_Union[Recalled, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("version", "hides_ids", "waits_for_name")
@@ -163,20 +167,22 @@ class Hello(_message.Message):
     def __init__(self, version: _Optional[int] = ..., hides_ids: _Optional[bool] = ..., waits_for_name: _Optional[bool] = ...) -> None: ...
 
 class Welcome(_message.Message):
-    __slots__ = ("host", "hosts", "cluster", "restored_in", "rescued_in", "takes_attendance")
+    __slots__ = ("host", "hosts", "cluster", "restored_in", "rescued_in", "takes_attendance", "tells_rights")
     HOST_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     RESTORED_IN_FIELD_NUMBER: _ClassVar[int]
     RESCUED_IN_FIELD_NUMBER: _ClassVar[int]
     TAKES_ATTENDANCE_FIELD_NUMBER: _ClassVar[int]
+    TELLS_RIGHTS_FIELD_NUMBER: _ClassVar[int]
     host: int
     hosts: int
     cluster: int
     restored_in: int
     rescued_in: int
     takes_attendance: bool
-    def __init__(self, host: _Optional[int] = ..., hosts: _Optional[int] = ..., cluster: _Optional[int] = ..., restored_in: _Optional[int] = ..., rescued_in: _Optional[int] = ..., takes_attendance: _Optional[bool] = ...) -> None: ...
+    tells_rights: bool
+    def __init__(self, host: _Optional[int] = ..., hosts: _Optional[int] = ..., cluster: _Optional[int] = ..., restored_in: _Optional[int] = ..., rescued_in: _Optional[int] = ..., takes_attendance: _Optional[bool] = ..., tells_rights: _Optional[bool] = ...) -> None: ...
 
 class Refused(_message.Message):
     __slots__ = ("tag", "why")
@@ -320,6 +326,24 @@ class FirstHost(_message.Message):
     host: int
     def __init__(self, tag: _Optional[int] = ..., host: _Optional[int] = ...) -> None: ...
 
+class AskRights(_message.Message):
+    __slots__ = ("tag", "user")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    USER_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    user: _txn_pb2.Identity
+    def __init__(self, tag: _Optional[int] = ..., user: _Optional[_Union[_txn_pb2.Identity, _Mapping]] = ...) -> None: ...
+
+class CallerRights(_message.Message):
+    __slots__ = ("tag", "may_read", "may_write")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    MAY_READ_FIELD_NUMBER: _ClassVar[int]
+    MAY_WRITE_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    may_read: bool
+    may_write: bool
+    def __init__(self, tag: _Optional[int] = ..., may_read: _Optional[bool] = ..., may_write: _Optional[bool] = ...) -> None: ...
+
 class Commit(_message.Message):
     __slots__ = ("tag", "txn")
     TAG_FIELD_NUMBER: _ClassVar[int]
@@ -459,7 +483,7 @@ class Recalled(_message.Message):
     def __init__(self, token: _Optional[str] = ...) -> None: ...
 
 class Attach(_message.Message):
-    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log", "prepares_when_asked", "can_interrupt", "gives_snapshots", "marks_cuts", "takes_previews", "takes_recalls", "takes_bookmarks", "bookmark", "heeds_read_only", "passes_locks")
+    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log", "prepares_when_asked", "can_interrupt", "gives_snapshots", "marks_cuts", "takes_previews", "takes_recalls", "takes_bookmarks", "bookmark", "heeds_read_only", "passes_locks", "only_stands_by")
     TAG_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     STYLE_FIELD_NUMBER: _ClassVar[int]
@@ -476,6 +500,7 @@ class Attach(_message.Message):
     BOOKMARK_FIELD_NUMBER: _ClassVar[int]
     HEEDS_READ_ONLY_FIELD_NUMBER: _ClassVar[int]
     PASSES_LOCKS_FIELD_NUMBER: _ClassVar[int]
+    ONLY_STANDS_BY_FIELD_NUMBER: _ClassVar[int]
     tag: int
     name: str
     style: _txn_pb2.Style
@@ -492,7 +517,8 @@ class Attach(_message.Message):
     bookmark: bytes
     heeds_read_only: bool
     passes_locks: bool
-    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ..., can_interrupt: _Optional[bool] = ..., gives_snapshots: _Optional[bool] = ..., marks_cuts: _Optional[bool] = ..., takes_previews: _Optional[bool] = ..., takes_recalls: _Optional[bool] = ..., takes_bookmarks: _Optional[bool] = ..., bookmark: _Optional[bytes] = ..., heeds_read_only: _Optional[bool] = ..., passes_locks: _Optional[bool] = ...) -> None: ...
+    only_stands_by: bool
+    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ..., can_interrupt: _Optional[bool] = ..., gives_snapshots: _Optional[bool] = ..., marks_cuts: _Optional[bool] = ..., takes_previews: _Optional[bool] = ..., takes_recalls: _Optional[bool] = ..., takes_bookmarks: _Optional[bool] = ..., bookmark: _Optional[bytes] = ..., heeds_read_only: _Optional[bool] = ..., passes_locks: _Optional[bool] = ..., only_stands_by: _Optional[bool] = ...) -> None: ...
 
 class Bookmark(_message.Message):
     __slots__ = ("token", "undecided", "is_earlier_valid")

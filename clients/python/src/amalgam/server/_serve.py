@@ -32,6 +32,9 @@ _NAME_IS_HELD = "another process is already the server"
 _REFUSAL_PATIENCE_S = 2.0
 #: A daemon that restarts is back sooner. After so long, the path is more likely wrong.
 _SILENT_PATIENCE_S = 3.0
+#: After a restart of the daemon, the holder of a name has this long to take it back before a
+#: waiting process asks.
+_HEAD_START_S = 3
 
 
 async def serve(
@@ -78,11 +81,14 @@ async def keep_connected(
     backoff, refused_at = pauses(), None
     # It first asks without waiting, so that it can say why it does not start.
     waits = False
+    # Another process has had the name since this one last did.
+    is_second = False
     while True:
         try:
             link = await _connect(socket_path(socket), waits)
-            with closing(link), closing(await open_session(link)) as session:
-                backoff, refused_at = pauses(), None
+            head_start = _HEAD_START_S if is_second and not waits else 0
+            with closing(link), closing(await _open(link, head_start, open_session)) as session:
+                backoff, refused_at, is_second = pauses(), None, False
                 why = await asyncio.shield(link.closed)
                 if session.has_voted_volatile():
                     # Committed data is gone. Python shows an error even if no logging is set up.
@@ -100,8 +106,16 @@ async def keep_connected(
                     raise
             elif not waits:
                 _logger.warning("this process waits, and takes over later: %s", refusal)
-                waits = True
+                waits = is_second = True
         await asyncio.sleep(next(backoff))
+
+
+async def _open(
+    link: Link, head_start: float, open_session: Callable[[Link], Awaitable[Handlers]]
+) -> Handlers:
+    if head_start and (await asyncio.wait([link.closed], timeout=head_start))[0]:
+        raise link.closed.result()
+    return await open_session(link)
 
 
 async def _connect(path: str, waits_for_name: bool) -> Link:

@@ -216,6 +216,7 @@ impl Machine {
             bookmark: None,
             heeds_read_only: Some(true),
             passes_locks: early_locks.then_some(true),
+            only_stands_by: None,
         };
         Self {
             host: 0,
