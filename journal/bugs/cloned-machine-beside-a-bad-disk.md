@@ -49,6 +49,9 @@ That harmless history has nothing in doubt, so a group could abort all new work 
 ## Why it is open
 The argument shows only that the first two promises conflict here. Everywhere else a group then waits, and here it loses the commit. The fix is that a replica which is not up to date hears all four.
 
+A first trial let `needs_count` hold for four replicas unless the fleet has the word on rollbacks. That ended the loss in the test below. It also failed 39 other tests of the core, which were not read one by one. By their names most demand that a rebooted or empty replica opens beside a dead host.
+Still to do: the gate's model, an exception for machines with a VM generation, the simulator's judges, and a replacement for each of those tests.
+
 ## Tests
 `a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.
 `six_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk` and the audit's `a_machine_of_six_goes_back_beside_an_empty_disk` hold six replicas to more.

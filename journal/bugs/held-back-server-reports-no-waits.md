@@ -13,4 +13,4 @@ A daemon stops reading from a server that has too much on its way to the disks. 
 Nobody has shown that a report may overtake a reply without making a false victim.
 
 ## Tests
-`a_cycle_is_broken_although_much_redo_waits_for_the_disks` is back, and passes: today it is the daemon that stops reading, and not the core, which that story plays. There is no expected failure on real processes yet.
+`a_cycle_is_broken_although_no_disk_writes` is back, with one record. Its larger form cannot show the bug, since today it is the daemon that stops reading, and not the core. There is no expected failure on real processes yet.

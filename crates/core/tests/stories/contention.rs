@@ -166,31 +166,19 @@ fn assert_deadlock(stage: &mut Stage, locks: [&Lock; 2], parties: [Party; 2]) {
     assert!(format!("{heard:?}").contains("reason: Deadlock"), "{heard:?}");
 }
 
-/// All disks hang. A server writes so many records of redo, and then reports a wait that closes a cycle.
-fn assert_cycle_is_broken_beside_redo(records: u64) {
-    let mut stage = Stage::with(8, |config| config.segment_bytes = 64 << 10);
+#[test]
+fn a_cycle_is_broken_although_no_disk_writes() {
+    let mut stage = Stage::new(8);
     let parties = [0, 1].map(|host| begin(&mut stage, host, false));
     let mut locks = [0, 1].map(|at| Lock::held_by(&mut stage, 3 + at as u32, parties[at]));
     stage.pass_ms(100);
     stage.hang_disks(0..8);
-    for lsn in 0..records {
-        let write = Write { lsn, txn: Some(parties[1].1), data: vec![0; 8000].into() };
-        stage.ask(locks[1].server, write);
-    }
+    let write = Write { lsn: 0, txn: Some(parties[1].1), data: vec![0; 8000].into() };
+    stage.ask(locks[1].server, write);
     for at in [0, 1] {
         locks[at].block(&mut stage, parties[at].1, parties[1 - at]);
     }
     assert_deadlock(&mut stage, [&locks[0], &locks[1]], parties);
-}
-
-#[test]
-fn a_cycle_is_broken_although_no_disk_writes() {
-    assert_cycle_is_broken_beside_redo(1);
-}
-
-#[test]
-fn a_cycle_is_broken_although_much_redo_waits_for_the_disks() {
-    assert_cycle_is_broken_beside_redo(100);
 }
 
 #[test]
