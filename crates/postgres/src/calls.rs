@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use amalgam::{Caller, Reason};
+use amalgam::{Caller, Reason, flows::RACE};
 use amalgam_sql::{lex, names_in};
 
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
     keys::Keys,
     lock,
     locking::Locking,
+    overlaps::{Footprint, may_set},
     query::{Done, Query},
     races::Races,
     reach::Reach,
@@ -50,6 +51,9 @@ pub struct Calls {
 struct Call {
     caller: Caller,
     reads: HashMap<Columns, Read>,
+    footprint: Footprint,
+    /// The parallel calls that have since run a statement which conflicts with one of its own.
+    followers: BTreeSet<u64>,
 }
 
 /// The names in a statement's result. Nothing if that may have any column.
@@ -110,6 +114,11 @@ fn result_list<'a>(query: Query<'a>) -> Option<&'a str> {
     Some(if is_plain { &query.text[list] } else { "" })
 }
 
+/// By its first words, `transact` knows to make the calls one by one in its next try.
+fn race(why: &str) -> Trouble {
+    Trouble::Refused(Reason::Vetoed, format!("{RACE} that another uses: {why}"))
+}
+
 fn has_all_columns(list: &str) -> bool {
     list.split(',').any(|it| it.trim_end().ends_with('*'))
 }
@@ -125,15 +134,27 @@ fn columns_in(list: &str) -> Columns {
 }
 
 impl Calls {
-    pub fn enter(&mut self, number: u64, caller: &Caller) {
+    /// A statement of this call is next.
+    pub fn enter(&mut self, number: u64, caller: &Caller) -> Result<(), Trouble> {
         let running = self.by_number.iter().filter(|it| !it.1.caller.is_over()).map(|it| *it.0);
         let needed = self.all_after(running.collect());
         self.by_number.retain(|number, call| needed.contains(number) || !call.caller.is_over());
-        let new = || Call { caller: caller.clone(), reads: HashMap::new() };
-        self.by_number.entry(number).or_insert_with(new);
+        let new = || Call {
+            caller: caller.clone(),
+            reads: HashMap::new(),
+            footprint: Footprint::default(),
+            followers: BTreeSet::new(),
+        };
+        if self.by_number.entry(number).or_insert_with(new).footprint.has_lost_settings {
+            return Err(race(
+                "another call of its transaction has changed a setting or the role between two statements of this one, \
+                 and they share a connection. Make such calls one after the other",
+            ));
+        }
+        Ok(())
     }
 
-    /// The parallel calls that have outdated a read of these, and those that have outdated one of theirs, and so on.
+    /// The parallel calls that must come after these, since they have outdated a read or followed a write, and so on.
     fn all_after(&self, mut readers: Vec<u64>) -> BTreeSet<u64> {
         let mut found = BTreeSet::new();
         while let Some(reader) = readers.pop() {
@@ -142,7 +163,8 @@ impl Calls {
             let reads = reads.filter(|it| !it.rows.is_anywhere);
             let writes = reads.flat_map(|it| &it.overtaken).filter(|it| it.kind != Kind::OfUnnamed);
             let writers = writes.filter(|it| it.is_parallel).map(|it| it.call);
-            readers.extend(writers.filter(|&it| found.insert(it)));
+            let followers = self.by_number.get(&reader).into_iter().flat_map(|it| &it.followers);
+            readers.extend(writers.chain(followers.copied()).filter(|&it| found.insert(it)));
         }
         found
     }
@@ -207,6 +229,17 @@ impl Calls {
         let is_named = self.note_names(query, done, older);
         let is_parallel = |&it: &u64| !self.is_within(it, number) && !self.is_within(number, it);
         let parallel = BTreeSet::from_iter(self.by_number.keys().copied().filter(is_parallel));
+        // The proxy gives each call its own settings.
+        let (footprint, may_set) =
+            (Footprint::of(query, done), query.relayed.is_none() && may_set(query, done));
+        for (other, earlier) in self.by_number.iter_mut().filter(|it| *it.0 != number) {
+            if parallel.contains(other) && earlier.footprint.conflicts_with(&footprint) {
+                earlier.followers.insert(number);
+            }
+            if may_set {
+                earlier.footprint.note_others_setting(query);
+            }
+        }
         let others = self.by_number.iter_mut().filter(|it| *it.0 != number);
         for (reader, earlier) in
             others.flat_map(|(reader, it)| it.reads.values_mut().map(move |it| (reader, it)))
@@ -232,22 +265,38 @@ impl Calls {
                 earlier.overtaken.push(write(inserted, kind));
             }
         }
-        if !done.touched.written.is_empty() && self.all_after(vec![number]).contains(&number) {
-            let why = "parallel calls of its transaction have each written what another had read. Make such \
-                       calls one after the other";
-            return Err(Trouble::Refused(Reason::Vetoed, why.into()));
+        if self.all_after(vec![number]).contains(&number) {
+            return Err(race(
+                "parallel calls of its transaction have each written what another had read or written. Make such calls \
+                 one after the other",
+            ));
         }
-        let Some(Call { reads, .. }) = self.by_number.get_mut(&number) else { return Ok(()) };
+        let Some(Call { reads, footprint: own, .. }) = self.by_number.get_mut(&number) else {
+            return Ok(());
+        };
+        own.merge(footprint);
         let is_lost = |it: &Write| {
             it.rows.overlaps(changed)
                 && !(it.kind == Kind::Unnamed && (is_named || it.read_again.names_all_of(changed)))
         };
-        if reads.values().flat_map(|it| &it.overtaken).any(is_lost) {
+        if let Some(lost) = reads.values().flat_map(|it| &it.overtaken).find(|it| is_lost(it)) {
             let why = "a call wrote a row that another call of its transaction may have changed since it was \
                        read. Make such calls one after the other. After a nested one, read those columns again by key";
-            return Err(Trouble::Refused(Reason::Vetoed, why.into()));
+            return Err(if lost.is_parallel {
+                race(why)
+            } else {
+                Trouble::Refused(Reason::Vetoed, why.into())
+            });
         }
-        let Some(list) = result_list(query) else { return Ok(()) };
+        let Some(list) = result_list(query) else {
+            // It shows nothing, but what it has written may rest on other rows.
+            let has_source =
+                lex(query.text).skip(2).any(|it| it.is_any(&["from", "select", "table", "using"]));
+            if has_source || done.code.as_ref().is_some_and(|it| it.has_immediate_functions) {
+                reads.entry(None).or_default().rows.merge(read);
+            }
+            return Ok(());
+        };
         let columns = columns_in(list);
         for (seen, earlier) in reads.iter_mut().filter(|it| !it.1.overtaken.is_empty()) {
             let is_as_wide = has_all_columns(list)

@@ -70,6 +70,12 @@ const FIRST_USER_ID: u32 = 16384;
 /// These only store or name code.
 pub const DEFINITIONS: [&str; 6] = ["alter", "comment", "create", "drop", "grant", "revoke"];
 
+/// With definitions and large objects, these are what a read-only transaction refuses.
+const WRITERS: [&str; 14] = [
+    "copy", "delete", "import", "insert", "label", "lowrite", "merge", "nextval", "reassign",
+    "refresh", "setval", "share", "truncate", "update",
+];
+
 /// How much of the SQL that it runs is in its sources.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub enum Visibility {
@@ -96,6 +102,8 @@ pub struct Code {
     pub sources: Vec<String>,
     /// All names in those, and in the statement.
     pub names: BTreeSet<String>,
+    /// The functions and tables that parsed code uses.
+    pub ids: BTreeSet<u32>,
     /// The settings that parsed code reads. Nothing for one whose name it computes.
     pub settings_read: BTreeSet<Option<String>>,
     /// The same for those that it sets.
@@ -113,6 +121,8 @@ pub struct Code {
     pub is_for_workers: bool,
     /// Some that is parsed has a locking clause.
     has_row_marks: bool,
+    /// Some that is parsed is not a `SELECT`.
+    has_parsed_writes: bool,
 }
 
 impl Code {
@@ -191,6 +201,7 @@ impl Code {
                 code.settings_read.extend(read_by_tree(&tree));
                 code.settings_made.extend(made_by_tree(&tree));
                 code.has_row_marks |= tree.contains("{ROWMARKCLAUSE");
+                code.has_parsed_writes |= ids_in(&tree, &[":commandType"]).any(|it| it != 1);
                 code.add(source, is_procedural, 0);
             }
             words.extend(code.names.iter().cloned());
@@ -225,7 +236,7 @@ impl Code {
             let rows = connection.query(BUILT_IN, &[&built_in]).await?;
             code.add(column::<&str>(&rows)?.join(","), false, 0);
         }
-        Ok(code)
+        Ok(Self { ids, ..code })
     }
 
     fn add(&mut self, source: String, is_procedural: bool, depth: usize) {
@@ -256,6 +267,16 @@ impl Code {
 
     pub fn is_dynamic(&self) -> bool {
         self.names.iter().any(|it| is_dynamic_name(it))
+    }
+
+    /// Whether it may do anything that a read-only transaction may not.
+    pub fn may_write(&self) -> bool {
+        self.is_foreign
+            || self.visibility > Visibility::Whole
+            || self.has_parsed_writes
+            || self.has_any(&WRITERS)
+            || self.has_any(&DEFINITIONS)
+            || self.names.iter().any(|it| it.starts_with("lo_"))
     }
 
     /// Whether it may have a clause such as `FOR UPDATE`.

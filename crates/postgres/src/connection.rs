@@ -194,7 +194,7 @@ pub struct Connection {
     /// The point to which its server was told to recover, if any.
     pub target: String,
     pub file: File,
-    /// Asks for the number of that file as it is now.
+    /// Asks for the number of that file as it is now. That is null without the table's key, which a restore drops before any table.
     file_query: String,
     tenure: Tenure,
     latest_server: LatestServer,
@@ -314,7 +314,8 @@ impl Address {
             target: row.get("target")?,
             file,
             file_query: format!(
-                "SELECT pg_catalog.pg_relation_filenode({}::oid)::text",
+                "SELECT (SELECT pg_catalog.pg_relation_filenode(indrelid)::text FROM pg_catalog.pg_index
+                         WHERE indrelid = {}::oid AND indisunique LIMIT 1)",
                 file.table
             ),
             era,

@@ -23,12 +23,20 @@ impl Control {
         text: &str,
         parameters: Parameters<'_>,
     ) -> Result<Vec<Record>, Trouble> {
+        self.ask(|it| async move { it.query(text, parameters).await }).await
+    }
+
+    /// A connection that does not answer is dropped. A firewall may have forgotten it, and let a new one pass.
+    pub async fn ask<T, F>(&self, work: impl FnOnce(Arc<Connection>) -> F) -> Result<T, Trouble>
+    where
+        F: Future<Output = Result<T, Trouble>>,
+    {
         let connection = self.connection().await?;
-        let rows = promptly(connection.query(text, parameters)).await;
-        if let Err(Trouble::Away(_)) = rows {
+        let answer = promptly(work(connection.clone())).await;
+        if let Err(Trouble::Away(_)) = answer {
             self.discard(&connection).await;
         }
-        rows
+        answer
     }
 
     pub async fn discard(&self, connection: &Arc<Connection>) {

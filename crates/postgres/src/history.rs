@@ -355,7 +355,7 @@ pub async fn write_off(adapter: &Adapter, named: TxnId) -> Result<(), Trouble> {
     let history = History::read(adapter, &connection).await?;
     let lost = history.lost(&voted);
     let is_named = lost.iter().any(|(gid, _)| txn_of(gid) == Some(named));
-    adapter.restores.write_off(&connection, |txn| is_named || txn == named).await?;
+    adapter.restores.write_off(&connection, named, is_named).await?;
     if is_named {
         for (gid, _) in lost {
             tracing::error!(gid, "giving up a commit that the database has lost");

@@ -75,6 +75,11 @@ pub async fn leave_bookmark(adapter: &Adapter, position: Option<Lsn>) -> Result<
     Ok(())
 }
 
+/// Fails unless the database has all that has been voted for, and may be served.
+pub async fn verify(adapter: &Adapter) -> Result<(), Trouble> {
+    promptly(history::verify(adapter, &*adapter.janitor.control.connection().await?)).await
+}
+
 pub async fn run(adapter: &Adapter) {
     let mut complaint = None;
     loop {

@@ -47,6 +47,8 @@ pub struct Rows {
     pub suspects: Mutex<Option<Vec<Weak<Part>>>>,
     pub absences: Absences,
     pub reach: Mutex<Reach>,
+    /// The rows to which the running statement may owe its error.
+    pub cause: Mutex<Reach>,
     pub written: Mutex<Reach>,
     /// See [`crate::stamps`].
     epoch: AtomicU64,
@@ -379,7 +381,7 @@ impl Locking<'_> {
             reach.add(keyed.table.root.id, Some(keys));
             self.lock_rows(naming, &mut missing).await?;
             if missing.values.is_empty() {
-                lock(&self.part.savepoints).note_reached(&reach);
+                *lock(&self.part.rows.cause) = reach;
                 return Ok(true);
             }
         }

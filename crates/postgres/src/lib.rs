@@ -6,7 +6,7 @@
 //! | module | |
 //! | --- | --- |
 //! | `sql`, `part`, `effects`, `reach` | run a part's statements, prepare it and finish it |
-//! | `calls`, `numbers` | keep its calls from losing each other's updates, and `lastval` from misleading them |
+//! | `calls`, `overlaps`, `numbers` | keep its calls from losing each other's updates, and `lastval` from misleading them |
 //! | `locking`, `unlocked` | lock what a statement reads, in one of the two ways below, or leave it unlocked |
 //! | `parsed`, `shape`, `catalog`, `stamps`, `values`, `keys` | find out which keys a statement names |
 //! | `keyed`, `claims`, `relation`, `absences` | lock those keys, whether or not a row has them |
@@ -51,6 +51,7 @@ mod maintenance;
 mod names;
 mod numbers;
 mod outsiders;
+mod overlaps;
 mod parsed;
 mod part;
 mod patience;

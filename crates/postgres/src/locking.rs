@@ -499,6 +499,10 @@ impl Locking<'_> {
                 unlocked.insert(CATALOG, Need::Read);
             }
         }
+        if done.is_err() {
+            let cause = &mut *lock(&self.part.rows.cause);
+            [&touched.read, &touched.written].into_iter().for_each(|it| cause.merge(it));
+        }
         let done = done.map(|done| Done { may_have_written, touched, code: Some(code), ..done });
         if let Some(need) = after.large_objects_since(&before)
             && !self.claimant().has_absence_in(&LARGE_OBJECTS)
@@ -506,6 +510,7 @@ impl Locking<'_> {
             unlocked.insert(LARGE_OBJECTS, need);
         }
         if unlocked.is_empty() && done.is_ok() {
+            self.adapter.restores.check_used(self.adapter, after.used().iter()).await?;
             after.note_views(&before, &mut lock(&self.part.views))?;
             self.claim_written(query, after.changed_since(&before).collect()).await?;
         }

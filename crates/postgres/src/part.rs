@@ -32,6 +32,7 @@ use crate::{
     pool::{Loan, Spare},
     query::{Action, Done, Query},
     raw::Step,
+    reach::Reach,
     readers::write_by_reader,
     report::Report,
     restores::Ids,
@@ -245,13 +246,14 @@ impl Part {
                 }
             };
             let locking = Locking { txn: call, ..self.locking(adapter, connection) };
-            lock(&self.calls).enter(number, call);
+            lock(&self.calls).enter(number, call)?;
             if let Some(relayed) = query.relayed {
                 locking.release_savepoints(number, relayed.savepoints).await?;
                 locking.apply(number, relayed).await?;
                 locking.make_savepoints(relayed.savepoints).await?;
             }
             locking.resume_numbers(number).await?;
+            *lock(&self.rows.cause) = Reach::default();
             let older = locking.older_rows(query).await?;
             let done = match action {
                 Action::Run { locks_reads: true } => {
@@ -281,7 +283,7 @@ impl Part {
                     lock(&self.numbers).note_writer(number);
                     // It may have drawn a number, which its error shows.
                     lock(&self.state).may_hide_code = true;
-                    Box::pin(locking.survive(trouble)).await?
+                    Box::pin(locking.survive(trouble, locks_reads)).await?
                 }
                 done => done?,
             };

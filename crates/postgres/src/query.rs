@@ -190,11 +190,7 @@ impl Query<'_> {
 
     /// The same where no stamp shows whether its tables have changed, or the label that a string stands for.
     pub async fn parse_afresh(self, connection: &Connection) -> Result<Prepared, Trouble> {
-        match self.text.contains('\'') {
-            true => connection.forget_statement(self.text),
-            false => connection.raw.forget(self.text),
-        }
-        self.forget_if_it_has_a_time(connection);
+        connection.forget_statement(self.text);
         self.parse(connection).await
     }
 
@@ -204,15 +200,20 @@ impl Query<'_> {
         if self.is_about_savepoint() {
             return Ok(Done::default());
         }
-        self.run_as(&statement, connection).await
+        self.send(&statement, connection).await
     }
 
-    /// The same once it has been parsed. Its request is sent at the first poll.
+    /// The same once it has been parsed, and to its end, so that its rows can be counted. Its request is sent at the first poll.
     pub async fn run_as(
         self,
         statement: &Prepared,
         connection: &Connection,
     ) -> Result<Done, Trouble> {
+        let relayed = self.relayed.map(|it| Relayed { row_limit: 0, ..it });
+        Self { relayed, ..self }.send(statement, connection).await
+    }
+
+    async fn send(self, statement: &Prepared, connection: &Connection) -> Result<Done, Trouble> {
         let done = async {
             let (count, rows, answer) = match (statement, self.relayed) {
                 (Prepared::Raw(statement), relayed) => {

@@ -30,7 +30,7 @@ impl Races {
 
     pub fn note(&mut self, call: &Caller, query: Query<'_>, done: &Done) -> Result<(), Trouble> {
         let (user, touched) = (call.user(), &done.touched);
-        let is_increment = touched.changed.size() == Some(done.count) && only_adds(query);
+        let is_increment = is_increment(query, done);
         let mode = |adds| if adds { Mode::Add } else { Mode::Exclusive };
         // Such a statement reads its own rows only to change them.
         let read = (!is_increment || !touched.changed.names_all_of(&touched.read))
@@ -61,6 +61,11 @@ impl Races {
         }
         Ok(())
     }
+}
+
+/// Whether it has only added to rows that keys name.
+pub fn is_increment(query: Query<'_>, done: &Done) -> bool {
+    done.touched.changed.size() == Some(done.count) && only_adds(query)
 }
 
 /// Whether it is an `UPDATE` that adds given numbers to columns, and neither tests nor returns those.

@@ -36,6 +36,8 @@ pub struct Relayed<'a> {
     pub types: &'a [u32],
     pub values: &'a [Parameter],
     pub result_formats: &'a [i16],
+    /// A query may stop after so many rows, since its client will ask for no more. 0 is no limit.
+    pub row_limit: i32,
     pub settings: &'a Settings,
     pub renewed: &'a Renewed,
     /// Those that a commit leaves, if the proxy owns the transaction.
@@ -99,6 +101,10 @@ pub struct Answer {
     pub notices: Vec<Report>,
     /// That of the last statement, such as `UPDATE 1`.
     pub tag: String,
+    /// It has stopped at its [limit](Relayed::row_limit).
+    pub is_cut_short: bool,
+    /// Its query has run functions that have written. PostgreSQL runs those only for the rows that a client fetches.
+    pub has_written: bool,
     error: Option<Report>,
 }
 
@@ -116,6 +122,7 @@ impl Answer {
                 Ok(Some(Backend::ParameterDescription(it))) => self.parameter_types = it.types,
                 Ok(Some(Backend::RowDescription(it))) => self.columns = Some(it.fields),
                 Ok(Some(Backend::CommandComplete(it))) => self.tag = it.tag,
+                Ok(Some(Backend::PortalSuspended(_))) => self.is_cut_short = true,
                 Ok(Some(Backend::NoticeResponse(it))) => self.notices.push(it.fields.into()),
                 Ok(Some(Backend::ErrorResponse(it))) => self.error = Some(it.fields.into()),
                 Ok(_) => {}
@@ -365,8 +372,12 @@ impl Raw {
     ) -> Result<Answer, Trouble> {
         let mut request = Request::default();
         request.bind(Some(statement), relayed.values, relayed.result_formats)?;
-        request.add(Describe::new(b'P', None))?.add(Execute::new(None, 0))?;
-        self.ask(request).await
+        request.add(Describe::new(b'P', None))?.add(Execute::new(None, relayed.row_limit))?;
+        let mut answer = self.ask(request).await?;
+        if answer.is_cut_short {
+            answer.tag = format!("SELECT {}", relayed.row_limit);
+        }
+        Ok(answer)
     }
 
     async fn ask(&self, mut request: Request) -> Result<Answer, Trouble> {

@@ -4,12 +4,12 @@
 //! until the point is made. So a database that is recovered to that point has no commit beyond the cut, and
 //! the janitor finishes what it has prepared, as after any crash.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use amalgam::{Error, Result};
 use tokio::{sync::watch, time::timeout};
 
-use crate::{adapter::Adapter, janitor};
+use crate::{adapter::Adapter, connection::Connection, janitor};
 
 /// Commits wait for a point for no longer than this.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -28,13 +28,17 @@ impl RestorePoints {
     pub fn make(&self, adapter: &Adapter, name: String) -> impl Future<Output = Result<()>> {
         self.0.send_modify(|count| *count += 1);
         async move {
-            let made = timeout(PATIENCE, adapter.control.query(CREATE, &[&name])).await;
+            let make =
+                |it: Arc<Connection>| async move { it.query(CREATE, &[&name]).await.map(|_| it) };
+            let made = timeout(PATIENCE, adapter.control.ask(make)).await;
             self.0.send_modify(|count| *count -= 1);
             // After the point, so that only a database which is recovered to it is not ahead of the cut.
             let position = adapter.promises.prove_current().await?;
             let marked = janitor::leave_bookmark(adapter, Some(position)).await;
             let made = made.map_err(|_| Error::rejected("PostgreSQL does not answer"))?;
-            made.and(marked).map_err(Error::rejected)
+            let maker = made.and_then(|it| marked.map(|()| it)).map_err(Error::rejected)?;
+            // A point in a database that lacks a commit, or is being loaded, restores nothing.
+            janitor::verify(adapter).await.and(maker.check_server()).map_err(Error::rejected)
         }
     }
 

@@ -66,7 +66,8 @@ pub struct Restores {
 pub struct Known {
     /// As of the last time that the database had all commits, with its origin.
     file: Option<(File, String)>,
-    /// By name: its id, and the commit that first wrote it.
+    /// By name: its id, and the commit that first wrote it. After commits have been given up, that is a mark of the term 0,
+    /// until the next commit writes the table.
     tables: HashMap<String, (u32, TxnId)>,
     /// What each transaction that has voted changes there, if it commits.
     undecided: HashMap<TxnId, Ids>,
@@ -160,7 +161,7 @@ impl Restores {
         if tables.any(|(name, &id)| lock(&self.known).tables.get(name).is_some_and(|it| it.0 != id))
         {
             // Another session does not see what the transaction itself has replaced.
-            Box::pin(async { self.check(adapter, &*adapter.control.connection().await?).await })
+            Box::pin(adapter.control.ask(|it| async move { self.check(adapter, &it).await }))
                 .await?;
         }
         Ok(())
@@ -181,9 +182,15 @@ impl Restores {
                 }
                 Difference { name, new_id: Some(_), .. } => {
                     connection.end_tenure();
+                    let lost = match txn.term {
+                        0 => format!(
+                            "commits from before the mark {txn}, at which others were given up"
+                        ),
+                        _ => format!("the commit of {txn}, and later ones"),
+                    };
                     return Err(Trouble::Unfit(format!(
                         "{name} has been dropped or renamed, and made anew, by a session that bypasses the adapter, \
-                         as pg_restore does. It may lack the commit of {txn}, and later ones. Bring \
+                         as pg_restore does. It may lack {lost}. Bring \
                          back the whole database, or accept the table as it is with \
                          Database::restored_without, or --restored-without"
                     )));
@@ -194,15 +201,33 @@ impl Restores {
         Ok(())
     }
 
-    /// Accepts the tables that have been replaced, if one has a commit that `is_given_up`.
+    /// Accepts the tables that have been replaced, if one goes by the commit that is `named`, or that `is_lost` anyway.
     pub async fn write_off(
         &self,
         connection: &Connection,
-        is_given_up: impl Fn(TxnId) -> bool,
+        named: TxnId,
+        is_lost: bool,
     ) -> Result<(), Trouble> {
         let tables = self.survey(connection).await?;
-        if tables.iter().any(|it| lock(&self.known).writer(it).is_some_and(&is_given_up)) {
-            self.adopt(&tables);
+        if is_lost || tables.iter().any(|it| lock(&self.known).writer(it) == Some(named)) {
+            // No table may go by that word any longer, or it would excuse the next loss too.
+            let mark = TxnId { term: 0, sequence: self.log.next(), ..named };
+            let known = &mut *lock(&self.known);
+            let is_replaced = |name: &String| tables.iter().any(|it| it.name == *name);
+            let others =
+                known.tables.iter().filter(|(name, it)| it.1 == named && !is_replaced(name));
+            for (name, id) in Vec::from_iter(others.map(|(name, it)| (name.clone(), it.0))) {
+                self.put(known, &name, id, mark);
+            }
+            for table in &tables {
+                if known.writer(table).is_some() {
+                    tracing::error!(
+                        table.name,
+                        "giving up the commits that a replaced table may lack"
+                    );
+                    self.put(known, &table.name, table.new_id.unwrap_or(0), mark);
+                }
+            }
         }
         Ok(())
     }
@@ -215,9 +240,11 @@ impl Restores {
     ) -> Result<Ids, Trouble> {
         let mut own = self.survey(connection).await?;
         if !own.is_empty() {
-            let outside = adapter.control.connection().await?;
-            let others = self.survey(&outside).await?;
-            self.check(adapter, &outside).await?;
+            let others = adapter.control.ask(|outside| async move {
+                let others = self.survey(&outside).await?;
+                self.check(adapter, &outside).await.map(|()| others)
+            });
+            let others = others.await?;
             own.retain(|it| !others.contains(it));
         }
         Ok(own.into_iter().map(|it| (it.name, it.new_id.unwrap_or(0))).collect())
@@ -226,7 +253,9 @@ impl Restores {
     /// Logs what is new among the tables of a transaction whose promise has just been made.
     pub fn note_vote(&self, txn: TxnId, mut tables: Ids) {
         let known = &mut *lock(&self.known);
-        tables.retain(|name, id| known.tables.get(name).is_none_or(|it| it.0 != *id));
+        tables.retain(|name, id| {
+            known.tables.get(name).is_none_or(|it| it.0 != *id || it.1.term == 0)
+        });
         if !tables.is_empty() {
             tables.iter().for_each(|(name, &id)| self.write_table(Some(txn), name, (id, txn)));
             known.undecided.entry(txn).or_default().extend(tables);

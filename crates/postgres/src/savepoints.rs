@@ -159,7 +159,7 @@ impl Locking<'_> {
     }
 
     /// Undoes a statement that has failed within a client's savepoint, if the transaction can go on without it.
-    pub async fn survive(&self, trouble: Trouble) -> Result<Done, Trouble> {
+    pub async fn survive(&self, trouble: Trouble, locks_reads: bool) -> Result<Done, Trouble> {
         let is_harmless = reason(&trouble) == Reason::Vetoed
             && !trouble.is(&SqlState::INVALID_SQL_STATEMENT_NAME)
             || trouble.is(&SqlState::LOCK_NOT_AVAILABLE);
@@ -169,7 +169,11 @@ impl Locking<'_> {
                     && self.command("ROLLBACK TO amalgam; RELEASE amalgam").await.is_ok() =>
             {
                 self.part.rows.next_epoch();
-                Ok(Done { error: Some(report.clone()), ..Done::default() })
+                let mut done = Done { error: Some(report.clone()), ..Done::default() };
+                // The error tells its client of those rows.
+                done.touched.read = std::mem::take(&mut lock(&self.part.rows.cause));
+                done.touched.read.is_anywhere |= !locks_reads;
+                Ok(done)
             }
             _ => Err(trouble),
         }

@@ -17,7 +17,8 @@ use crate::{
     query::Query,
     reach::Reach,
     record::first,
-    relation::{CATALOG, FUNCTIONS, LARGE_OBJECTS, Relation},
+    relation::{CATALOG, FUNCTIONS, LARGE_OBJECTS, Relation, label},
+    restores::Ids,
     tables::{Need, Tables},
 };
 
@@ -280,6 +281,15 @@ impl Scans {
         self.tables.get(&table).is_some_and(Table::is_covered)
     }
 
+    /// The tables on which it has any lock, by their labels. Partitions are left out, since it has not their names.
+    pub fn used(&self) -> Ids {
+        let plain = self
+            .tables
+            .iter()
+            .filter(|(id, it)| it.root == **id && it.kind == "r" && !it.modes.is_empty());
+        plain.filter_map(|(&id, it)| Some((label(&it.whole.as_ref()?.name), id))).collect()
+    }
+
     /// All those tables.
     pub fn covered(&self) -> Reach {
         self.all_that(Table::is_covered)
@@ -386,6 +396,7 @@ impl Scans {
                 && !table.has("AccessShareLock")
                 && !code.may_lock_rows()
                 && !code.names.contains(&table.short_name)
+                && !code.ids.contains(&id)
         };
         self.tables.iter().filter(is_checked).map(|it| *it.0)
     }

@@ -13,7 +13,7 @@ use tokio_postgres::error::SqlState;
 
 use crate::{
     Sql,
-    code::{Code, DEFINITIONS, Visibility},
+    code::{Code, Visibility},
     connection::Trouble,
     locking::{Locking, READ_ONLY},
     outsiders::{self, NO_WORKERS},
@@ -29,12 +29,6 @@ const REFUSAL: &str = "this connection has logged in with amalgam.unjoined_write
     read what the response needs before that. In SQLAlchemy, use Session(connection) within `with engine.begin() as \
     connection`, or expire_on_commit=False. For work that is no part of a request, use a second pool without that \
     option, or say SET LOCAL amalgam.unjoined_writes = allowed";
-
-/// With definitions and large objects, these are what a read-only transaction refuses.
-const WRITERS: [&str; 14] = [
-    "copy", "delete", "import", "insert", "label", "lowrite", "merge", "nextval", "reassign",
-    "refresh", "setval", "share", "truncate", "update",
-];
 
 /// Ids below 16384 are PostgreSQL's own.
 const WAITS: &str = "SELECT FROM pg_locks WHERE pid = $1 AND NOT granted AND (relation IS NULL OR relation >= 16384)";
@@ -73,14 +67,7 @@ fn may_hide_refusal(code: &Code) -> bool {
     let catches = |source: &String| {
         lex(source).zip(lex(source).skip(1)).any(|(it, next)| it.is("exception") && next.is("when"))
     };
-    let may_write = || {
-        code.visibility == Visibility::Commands
-            || code.has_any(&WRITERS)
-            || code.has_any(&DEFINITIONS)
-            || code.names.iter().any(|it| it.starts_with("lo_"))
-    };
-    code.visibility == Visibility::Hidden
-        || code.sources.iter().any(catches) && (code.is_foreign || may_write())
+    code.visibility == Visibility::Hidden || code.sources.iter().any(catches) && code.may_write()
 }
 
 impl Locking<'_> {

@@ -42,7 +42,7 @@ impl Locking<'_> {
             }
             false => self.apart(query, self.run_freely(query)).await?,
         };
-        if query.relayed.is_some() {
+        if query.relayed.is_some() || lock(&self.part.calls).overlap() {
             done.code = Some(Code::after(query, self.connection).await?);
         }
         Ok(done)

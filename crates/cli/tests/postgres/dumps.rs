@@ -269,3 +269,47 @@ async fn an_heir_needs_the_word_for_a_dump_of_the_last_release() {
     fleet.alter(LOAD_IS_OVER).await;
     assert_eq!(fleet.read(3, 0).await, 1);
 }
+
+#[tokio::test]
+async fn a_word_that_has_excused_one_loss_excuses_no_other() {
+    for has_later_commit in [true, false] {
+        let mut fleet = start().await;
+        fleet.stop_service(1).await;
+        fleet.wait_for_servers(1, 1).await;
+        fleet.alter(&restore(TABLES[1])).await;
+        let why = fleet.refusal(1, fleet.database(1)).await;
+        let named = why.split("commit of ").nth(1).unwrap().split(',').next().unwrap();
+        let database = fleet.database(1).restored_without(named.parse().unwrap());
+        fleet.wait_for_servers(1, 1).await;
+        let service = fleet.serve(1, database.clone());
+        assert_eq!(fleet.read(1, 0).await, 1);
+        if has_later_commit {
+            bump_both(&fleet).await;
+            fleet.settle().await;
+        }
+        service.abort();
+        fleet.wait_for_servers(1, 1).await;
+        fleet.alter(&restore(TABLES[1])).await;
+        let why = fleet.refusal(1, database).await;
+        assert!(why.contains("made anew") && !why.contains(&format!("{named},")), "{why}");
+    }
+}
+
+/// A restore drops all keys first, and then a table's partitions one by one.
+#[tokio::test]
+async fn nothing_is_read_once_a_restore_has_dropped_the_key_of_the_table_of_commits() {
+    let fleet = start().await;
+    let reader = fleet.begin().await;
+    sql(&reader, 1, &get(0)).await.unwrap();
+    fleet.alter("ALTER TABLE amalgam_commits DROP CONSTRAINT amalgam_commits_pkey").await;
+    let error = sql(&reader, 1, "TABLE cells").await.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Failure), "{error}");
+}
+
+#[tokio::test]
+async fn a_scan_of_a_table_that_was_restored_by_itself_gives_no_reply() {
+    let fleet = start().await;
+    fleet.alter(&restore(TABLES[1])).await;
+    let error = sql(&*fleet.begin().await, 1, "TABLE cells").await.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Failure), "{error}");
+}

@@ -18,6 +18,7 @@ mod lost_locks;
 mod mixed_trees;
 mod moves;
 mod outsiders;
+mod overlaps;
 mod pairs;
 #[path = "../shared/policy.rs"]
 mod policy;

@@ -166,3 +166,14 @@ async fn a_backup_fails_and_says_why_when_a_database_gets_no_restore_point() {
     let said = copy.current_dir(fleet.cluster.directory()).output().unwrap().stderr;
     assert!(String::from_utf8_lossy(&said).contains("keeps its data outside the log"));
 }
+
+#[tokio::test]
+async fn a_database_that_lacks_a_commit_gets_no_whole_cut() {
+    let fleet = Fleet::start(2).await;
+    fleet.session(1, "postgres").await.batch_execute(GRANT).await.unwrap();
+    order(&fleet.hosts[0]).await;
+    fleet.settle().await;
+    fleet.alter("DELETE FROM amalgam_commits WHERE gid LIKE 'amalgam:%'").await;
+    let (succeeded, taken) = amalgam(&fleet, "backup --dir . --to vault").await;
+    assert!(!succeeded && taken["restore_points"][0]["failure"].is_string(), "{taken}");
+}

@@ -363,3 +363,24 @@ async fn a_statement_cannot_add_to_a_request_that_has_its_token() {
     let error = sql(&txn, 1, &format!("carrying {}", get(0))).await.unwrap_err();
     assert!(error.to_string().contains("complete before it gets its token"), "{error}");
 }
+
+#[tokio::test]
+async fn a_parameter_has_the_type_that_its_column_has_now() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.alter("CREATE TABLE times (at timestamp); INSERT INTO times VALUES (NULL)").await;
+    fleet.stop_service(1).await;
+    fleet.wait_for_servers(1, 1).await;
+    let handler = async |mut txn: amalgam_postgres::Sql, _| {
+        txn.execute("SET LOCAL TIME ZONE 2", &[]).await?;
+        txn.execute("UPDATE times SET at = $1", &[&std::time::UNIX_EPOCH]).await?;
+        let stored =
+            txn.query_one("SELECT extract(epoch FROM at)::int::text FROM times", &[]).await?;
+        Ok(stored.get::<_, String>(0).into())
+    };
+    let (socket, database) = (fleet.cluster.socket(1), fleet.database(1));
+    tokio::spawn(async move { amalgam_postgres::serve(socket, "db", database, handler).await });
+    fleet.wait_for_servers(1, 2).await;
+    assert_eq!(fleet.commit("").await.unwrap(), "0");
+    fleet.alter("ALTER TABLE times ALTER at TYPE timestamptz").await;
+    assert_eq!(fleet.commit("").await.unwrap(), "0");
+}

@@ -19,6 +19,7 @@ pub struct Savepoint {
     name: String,
     variables: Variables,
     modes: Modes,
+    unfetched: usize,
 }
 
 /// How badly a block has failed, each with the first error.
@@ -36,7 +37,13 @@ impl Session {
     pub(super) fn make_savepoint(&mut self, name: &str) -> Result<(), Report> {
         self.check_in_block()?;
         let (id, variables) = (IDS.fetch_add(1, Relaxed), self.variables.clone());
-        self.savepoints.push(Savepoint { id, name: name.into(), variables, modes: self.modes });
+        self.savepoints.push(Savepoint {
+            id,
+            name: name.into(),
+            variables,
+            modes: self.modes,
+            unfetched: self.unfetched,
+        });
         Ok(())
     }
 
@@ -66,6 +73,7 @@ impl Session {
             self.failure = Some(Failure::Savepoint(report));
             return Err(lost);
         }
+        self.unfetched = self.unfetched.min(self.savepoints[place].unfetched);
         self.variables.roll_back_to(&self.savepoints[place].variables);
         (self.modes, self.status) = (self.savepoints[place].modes, TransactionStatus::Transaction);
         Ok(())

@@ -75,6 +75,11 @@ impl Client {
         }
     }
 
+    /// Whether the next message has arrived, and is a `Sync`.
+    pub fn syncs_next(&self) -> bool {
+        self.input.first() == Some(&b'S')
+    }
+
     pub fn owes_tls(&self) -> bool {
         self.owed_tls.is_some()
     }

@@ -77,6 +77,13 @@ impl Prepared {
             && !query.has_write()
     }
 
+    /// For an answer that its portal will give out in parts. PostgreSQL runs any statement but a query to its end at once.
+    fn keep(&self, mut answer: Answer, session: &mut Session) -> Result<Answer, Report> {
+        answer.has_written &= self.is_query();
+        session.unfetched += usize::from(answer.has_written);
+        self.check_columns(answer)
+    }
+
     fn check_columns(&self, answer: Answer) -> Result<Answer, Report> {
         let columns =
             || answer.columns.iter().flatten().map(|it| (&it.name, it.type_id, it.type_modifier));
@@ -89,6 +96,12 @@ impl Prepared {
         let mut report = Report::new("0A000", "cached plan must not change result type");
         report.fields.push((b'R', "RevalidateCachedQuery".into()));
         Err(report)
+    }
+}
+
+fn note_fetch(rest: &mut Answer, session: &mut Session) {
+    if rest.rows.is_empty() && std::mem::take(&mut rest.has_written) {
+        session.unfetched = session.unfetched.saturating_sub(1);
     }
 }
 
@@ -221,8 +234,11 @@ impl<'a> Conversation<'a> {
             is_binary: format_at(formats, index) == 1,
             bytes,
         });
-        let binding =
-            Binding { values: values.collect(), result_formats: bind.result_column_format_codes };
+        let binding = Binding {
+            values: values.collect(),
+            result_formats: bind.result_column_format_codes,
+            row_limit: 0,
+        };
         self.portals.insert(
             bind.portal_name,
             Portal { prepared, binding, savepoint: self.session.innermost(), answer: None },
@@ -273,11 +289,23 @@ impl<'a> Conversation<'a> {
     async fn execute(&mut self, Execute { name, max_rows, .. }: Execute) -> Result<(), Report> {
         let must_describe = self.undescribed.take().is_some();
         let portal = self.portals.remove(&name).ok_or_else(|| missing("34000", "portal", &name))?;
-        let Portal { prepared, binding, savepoint, answer } = portal;
+        let Portal { prepared, mut binding, savepoint, answer } = portal;
         self.session.check_not_failed(&prepared.statement.command)?;
         let mut answer = match answer {
+            Some(rest) if rest.is_cut_short => {
+                return commands::unsupported(
+                    "more rows from the unnamed portal after a Sync. Give the portal a name",
+                );
+            }
             Some(rest) => rest,
-            None => prepared.check_columns(self.perform(prepared.statement(), &binding).await?)?,
+            None => {
+                // This is how drivers ask for only the first rows. One that wants more later names its portal.
+                if name.is_none() && self.client.syncs_next() && prepared.is_query() {
+                    binding.row_limit = max_rows.max(0);
+                }
+                let answer = self.perform(prepared.statement(), &binding).await?;
+                prepared.keep(answer, &mut self.session)?
+            }
         };
         if must_describe {
             let columns = match answer.columns.take() {
@@ -289,6 +317,7 @@ impl<'a> Conversation<'a> {
             send_columns(self.client, columns, &binding.result_formats);
         }
         self.send_rows(&mut answer, max_rows);
+        note_fetch(&mut answer, &mut self.session);
         self.portals.insert(name, Portal { prepared, binding, savepoint, answer: Some(answer) });
         Ok(())
     }
@@ -340,6 +369,7 @@ impl<'a> Conversation<'a> {
             if rest.tag.starts_with("SELECT") {
                 rest.tag = format!("SELECT {}", rest.count().saturating_sub(moved as u64));
             }
+            note_fetch(rest, &mut self.session);
             Answer::tagged(format!("MOVE {moved}"))
         })
     }

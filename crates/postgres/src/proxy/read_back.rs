@@ -55,8 +55,10 @@ impl Session {
         if !names.is_empty() {
             Box::pin(check_names(&self.proxy, names)).await?;
         }
-        let done = self.run(statement, binding, client).await?;
+        let mut done = self.run(statement, binding, client).await?;
         if let Some(code) = &done.code {
+            done.answer.has_written =
+                code.has_functions && code.may_write() && !done.touched.written.is_empty();
             Box::pin(self.read_back(code, setters, (statement, binding), client)).await?;
         }
         Ok(done.answer)

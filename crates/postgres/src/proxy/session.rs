@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Sql,
-    connection::{Trouble, promptly},
+    connection::{Connection, Trouble},
     lock,
     query::{Action, Done, Query},
     raw::{Answer, Parameter, Relayed},
@@ -45,6 +45,8 @@ pub struct Session {
     pub fatal: Option<Report>,
     pub(super) work: Option<Work>,
     pub(super) held: Held,
+    /// How many of its transaction's queries have [written](Answer::has_written) for rows that it has not fetched.
+    pub unfetched: usize,
     cancelled: Arc<Notify>,
     pub(super) rights: Rights,
 }
@@ -61,6 +63,8 @@ pub struct Statement {
 pub struct Binding {
     pub values: Vec<Parameter>,
     pub result_formats: Vec<i16>,
+    /// See [`Relayed::row_limit`].
+    pub row_limit: i32,
 }
 
 impl Statement {
@@ -85,6 +89,7 @@ impl Session {
             failure: None,
             fatal: None,
             held: Held::default(),
+            unfetched: 0,
             work: None,
             cancelled,
             rights,
@@ -108,9 +113,10 @@ impl Session {
     pub async fn check_syntax(&mut self, text: &str) -> Result<(), Report> {
         // It refuses to prepare several statements, as soon as it has parsed them.
         const FIRST: &str = "SELECT;";
-        let connection =
-            self.proxy.adapter()?.control.connection().await.map_err(variables::report)?;
-        match promptly(connection.raw.describe(&format!("{FIRST}{text}"), &[])).await {
+        let describe = |it: Arc<Connection>| async move {
+            it.raw.describe(&format!("{FIRST}{text}"), &[]).await
+        };
+        match self.proxy.adapter()?.control.ask(describe).await {
             Err(Trouble::Sql(it)) if it.routine() == Some("exec_parse_message") => Ok(()),
             other => {
                 other.map(drop).map_err(|it| variables::report(it).shifted(-(FIRST.len() as isize)))
@@ -364,6 +370,12 @@ impl Session {
     }
 
     async fn get_ready_to_commit(&mut self, client: &mut Client) -> Result<(), Report> {
+        if self.unfetched > 0 {
+            return unsupported(
+                "a COMMIT after a query whose functions write, unless all its rows were fetched, since it has run them \
+                 for every row. Give the query a LIMIT",
+            );
+        }
         self.ask_for_scopes()?;
         let Some(work) = &self.work else { return Ok(()) };
         let is_joined = work.is_joined();
@@ -401,6 +413,7 @@ impl Session {
         (self.status, self.modes, self.failure) = (TransactionStatus::Idle, Modes::default(), None);
         self.savepoints.clear();
         self.held.declared.clear();
+        self.unfetched = 0;
         self.variables.end_transaction(is_committed);
     }
 
@@ -482,7 +495,7 @@ impl Session {
     pub(super) async fn relay(
         &mut self,
         Statement { text, types, .. }: &Statement,
-        Binding { values, result_formats }: &Binding,
+        Binding { values, result_formats, row_limit }: &Binding,
         action: Action,
         client: &mut Client,
     ) -> Result<Done, Report> {
@@ -499,6 +512,7 @@ impl Session {
                 types,
                 values,
                 result_formats,
+                row_limit: *row_limit,
                 settings,
                 renewed,
                 lasting: lasting.as_ref(),

@@ -1,14 +1,17 @@
 //! A client's settings. PostgreSQL checks and spells each one on the adapter's own connection, so that
 //! neither a login nor a `SET` waits for the pool.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use amalgam_sql::Strings;
 use tokio::time::timeout;
 
 use super::{Proxy, read_back::values_query};
 use crate::{
-    connection::{Trouble, promptly},
+    connection::{Connection, Trouble},
     locking::READ_ONLY,
     patience::COURTESY,
     report::Report,
@@ -330,8 +333,8 @@ pub fn shown_to(text: &str, settings: &Settings) -> Settings {
 
 /// A client's text goes into a script only once PostgreSQL itself has read it as one statement.
 async fn check_is_one_statement(proxy: &Proxy, text: &str) -> Result<(), Report> {
-    let connection = proxy.adapter()?.control.connection().await.map_err(report)?;
-    promptly(connection.raw.describe(text, &[])).await.map(drop).map_err(report)
+    let describe = |it: Arc<Connection>| async move { it.raw.describe(text, &[]).await };
+    proxy.adapter()?.control.ask(describe).await.map(drop).map_err(report)
 }
 
 fn current_setting(name: &str) -> String {
@@ -348,9 +351,7 @@ impl Values {
         let settings = self.settings.statement(&Settings::default(), &BTreeSet::new());
         let (adapter, script) =
             (proxy.adapter()?, format!("{READ_ONLY}; {}; {script}", settings.unwrap_or_default()));
-        promptly(async { adapter.control.connection().await?.texts(&script).await })
-            .await
-            .map_err(report)
+        adapter.control.ask(|it| async move { it.texts(&script).await }).await.map_err(report)
     }
 
     fn put(&mut self, name: &str, value: Option<String>) -> Result<(), Report> {

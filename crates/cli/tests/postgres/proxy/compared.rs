@@ -515,3 +515,33 @@ async fn clients_that_make_a_setting_in_every_transaction_keep_their_backends() 
     }
     assert!(pids.len() < 15, "{pids:?}");
 }
+
+#[tokio::test]
+async fn no_write_is_committed_for_a_row_that_was_never_fetched() {
+    let (fleet, proxy) = Proxy::start().await;
+    let take = "CREATE FUNCTION take(int) RETURNS int LANGUAGE sql AS 'UPDATE cells SET n = n + 1 WHERE id = $1 RETURNING id'";
+    fleet.alter(take).await;
+    let (mut client, sum) = (proxy.connect().await, "SELECT sum(n) FROM cells");
+    // As drivers ask for one row.
+    let (mut stream, mut answer) = (log_in(&proxy).await, Vec::new());
+    let open =
+        [message(b'P', b"\0SELECT take(id) FROM cells\0\0\0"), message(b'B', &[0; 8])].concat();
+    stream
+        .write_all(
+            &[open, message(b'E', &[0, 0, 0, 0, 1]), message(b'S', b""), message(b'X', b"")]
+                .concat(),
+        )
+        .await
+        .unwrap();
+    stream.read_to_end(&mut answer).await.unwrap();
+    assert_eq!(ask(&client, sum).await, "1");
+    for (fetches, is_committed) in [(1, false), (3, true)] {
+        let block = client.transaction().await.unwrap();
+        let portal = block.bind("SELECT take(id) FROM cells", &[]).await.unwrap();
+        for _ in 0..fetches {
+            block.query_portal(&portal, 4).await.unwrap();
+        }
+        assert_eq!(block.commit().await.is_ok(), is_committed);
+    }
+    assert_eq!(ask(&client, sum).await, "11");
+}

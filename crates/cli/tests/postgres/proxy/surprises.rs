@@ -191,3 +191,34 @@ async fn a_driver_sets_up_and_tests_its_connection_beside_a_full_pool() {
     assert_eq!(backends.len(), 1, "{backends:?}");
     expect(&job, &[("COMMIT", "")]).await;
 }
+
+#[tokio::test]
+async fn an_error_that_a_flow_catches_counts_as_its_read() {
+    let (fleet, proxy) = Proxy::start().await;
+    let client = &proxy.joining().await;
+    for insert in ["INSERT INTO cells VALUES (20, 0)", "INSERT INTO cells SELECT 20, 0"] {
+        let txn = fleet.begin().await;
+        let (one, other) = (amalgam::Caller::clone(&txn), amalgam::Caller::clone(&txn));
+        joined(&one, client, &format!("{insert}; COMMIT")).await.unwrap();
+        let catch = |token| async move {
+            ask(client, &format!("SELECT amalgam_join('{token}'); SAVEPOINT s; {insert}")).await;
+            ask(client, "ROLLBACK TO s; COMMIT").await
+        };
+        let ended = other.shared().carry(catch, |answer, _| answer.is_empty()).await;
+        assert_eq!(ended.unwrap_err().reason(), Some(Reason::Vetoed), "{insert}");
+        ask(client, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn logins_go_on_although_the_proxys_own_connection_is_silent() {
+    let (fleet, proxy) = Proxy::start().await;
+    let checker = "SELECT pid::text FROM pg_stat_activity WHERE query LIKE '%in_hot_standby%' AND pid <> pg_backend_pid()";
+    let checker = fleet.peek(1, checker).await.remove(0);
+    crate::fleet::stop_asleep(&fleet.session(1, "postgres").await, &checker).await;
+    // The first may find that out.
+    _ = proxy.connect_with("").await;
+    let second = proxy.connect_with("").await;
+    crate::fleet::signal("-CONT", &checker);
+    second.unwrap();
+}
