@@ -504,15 +504,13 @@ class Rules(unittest.TestCase):
             story.history.append({"fault": "move", "at_us": at_ms * MS, "for_us": MS, "hosts": [0], "service": 1})
             self.assertEqual("no_false_alarm" not in story.broken_rules(), is_excused)
 
-    def test_the_needless_veto_of_a_late_call_is_reported_as_its_known_issue(self):
+    def test_the_needless_veto_of_a_late_call_is_a_new_finding(self):
         first, later = read(B, add(A, 1)), at_once([read(P), read(R, read(A))])
         others = [first, read(R, read(A))], [at_once([read(Q), first]), later], [first, read(R, read(A), at_once([read(P), read(Q)]))]
-        for steps, times, is_known in (([first, later], 3, True), ([first, later], 4, False), *((each, 1, False) for each in others)):
+        for steps in ([first, later], *others):
             story = Story()
-            for id in range(13, 13 + times):
-                story.run(id, 9000, 9010, [], {"reason": "vetoed", "detail": 'two parallel calls both lead to "a"'}, steps=steps)
-            self.assertIn("no_false_alarm", story.broken_rules())
-            self.assertEqual("no_false_alarm" not in new_findings(story), is_known)
+            story.run(13, 9000, 9010, [], {"reason": "vetoed", "detail": 'two parallel calls both lead to "a"'}, steps=steps)
+            self.assertIn("no_false_alarm", new_findings(story))
 
     def test_each_doctored_history_fails(self):
         for index, (rule, doctor) in enumerate(DOCTORINGS):

@@ -94,8 +94,6 @@ KNOWN_ISSUES = {
 KNOWN_BY_CHANCE = {
     # journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
     "no_handler_sees_a_mix": r"on or below a reverted machine, .*",
-    # journal/bugs/late-joining-call-clashes-with-an-earlier-one.md
-    "no_false_alarm": r"after a call that had returned, .*",
 }
 
 

@@ -14,3 +14,5 @@ At first it cancelled them all. An independent check showed that one abort then 
 **Cost.** Both functions are wrapped in a server with its own state, and an abort may keep its locks for 10 s.
 
 **Tests.** `test_an_abort_cancels_a_handlers_timers_unless_they_repeat`, `test_an_abort_waits_for_a_timer_that_is_nearly_due`.
+
+**Since then** an abort [cancels every timer that is not marked](near-timer-keeps-an-aborts-locks.md), and that entry's tests replace these.

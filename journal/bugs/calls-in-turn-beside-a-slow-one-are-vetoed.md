@@ -1,15 +1,14 @@
 ---
-state: open
-kind: delay
-note: >
-  Only if their handlers change one key at a further server. `transact` commits at its second try. Without it, await the slow call first.
+state: fixed
 ---
 # Calls that are made in turn are vetoed as parallel if a third is outstanding meanwhile
 
-Found by an independent check.
+Found by an independent check. Their handlers changed one key at a further server.
 
-**Cause.** A [batch](../flows.md) lasts until its flow has no call outstanding, so one slow call puts all that are made beside it into one batch. Nothing is lost.
+**Cause.** A batch lasts until its flow has no call outstanding, and all of its calls counted as overlapping.
 
-**A fix** would need each call to say which of the earlier ones had returned, and that does not fit one label.
+**Fix.** Each call says [which calls of its batch had returned](../flows.md#labels).
 
-**Expected failure.** `test_calls_in_turn_commit_beside_a_slow_one`.
+**Cost.** One to eight labels more for such a call. Beyond about 200 calls that return in disorder, the oldest count as outstanding.
+
+**Test.** `test_calls_in_turn_commit_beside_a_slow_one` and `the_handlers_of_two_calls_clash_exactly_if_those_have_overlapped`.

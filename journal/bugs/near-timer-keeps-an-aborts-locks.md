@@ -1,17 +1,14 @@
 ---
-state: open
-kind: hang
+state: fixed
 ---
 # In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s
 
-Found by an independent check of [a fix](call-later-writes-after-its-abort.md), which had caused it.
+Found by an independent check. A server expired a cache entry by `call_later(8, ..)`, and a deadlock's survivor got the lock 8 s late.
 
-**How it shows.** A server with its own state expires a cache entry by `call_later(8, ..)`. A deadlock's victim hears of it at once, but the survivor gets the lock 8 s later. Stores are not affected.
+**Cause.** An abort [waited for the timers that were due within 10 s](call-later-writes-after-its-abort.md), since it could not tell a write from the return of a permit.
 
-**Cause.** An abort waits for its handlers' timers that are due within 10 s, since one may write under the transaction's locks.
+**Fix.** It no longer guesses. An abort cancels every timer that a handler's own code has set, unless that has `context=contextvars.Context()`.
 
-**What was tried.** To let the timer run later lost a commit, and to cancel it lost a rate limiter's permit. To run it early was thought through: a lease would end, or a watchdog fire, before its time. The package cannot tell those from the cache's timer, and only the wait gives no wrong answer.
+**Cost.** A timer that gives a permit back needs that mark.
 
-Pass `context=contextvars.Context()` to a timer that is no part of the transaction.
-
-**Test.** `test_an_abort_does_not_wait_for_a_timer_that_is_seconds_away` is expected to fail.
+**Test.** `test_an_abort_does_not_wait_for_a_timer_that_is_seconds_away` and `test_an_abort_cancels_a_handlers_timers_unless_they_are_marked`.

@@ -10,3 +10,5 @@ Found by an independent check.
 **Fix.** In Python the first flow has a label from the first call that it creates while a task or job of its own is running. An owner without one still sends none. A label on every call would have been simpler, but would cost each transaction.
 
 **Test.** `test_an_owner_beside_its_child_has_a_label_as_a_store_of_0_3_0_needs`.
+
+**Since then** the label and its test are gone. Fleets now upgrade from 0.4.0, whose stores do not need it.

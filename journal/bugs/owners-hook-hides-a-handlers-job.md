@@ -10,3 +10,5 @@ Found by the test suite, before any release had it.
 **Fix.** The server looks past both wrappers.
 
 **Test.** `test_a_job_is_awaited_although_an_owner_has_begun_after_the_server`.
+
+**Since then** owners wrap no pool, so the test is gone.

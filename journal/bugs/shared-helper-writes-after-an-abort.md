@@ -1,24 +1,27 @@
 ---
-state: bound
+state: open
+kind: wrong answer
+note: >
+  Only in a server with its own state. Write from the handler, from a task that it starts in Python, or through an `asyncio.Queue` or a `queue.Queue`.
 ---
-# A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort
+# A worker that gets a handler's write past the standard queues can apply it after the abort
 
-Found by reading the code. Fixed for most daemon threads.
+Found by reading the code. Most of it is fixed.
 
-An abort [stops what its handlers have started](task-writes-after-its-abort.md). It used to spare a daemon thread that took over 10 s more.
+## What is fixed
+An abort [stops what its handlers have started](task-writes-after-its-abort.md). It used to spare whatever looked shared, by reading bytecode: endless loops, timers that set themselves again, and daemon threads with a loop. Each could write later.
+Now all that a handler's own code starts is the transaction's, unless it is started in an empty `contextvars.Context`. An abort cancels its tasks and timers, and waits for its threads. A daemon thread is refused as it starts. An abort also [waits for items in the standard queues](queued-write-outlives-its-abort.md).
 
-## The fix
-Such a thread now gets `SystemExit` before its next line, unless a function on its stack has a loop. And a two-phase server that has never voted volatile starts over from `recover`, so the thread is left with the old object.
+A program must now mark a worker or a timer that its handler starts for the whole server. Otherwise an abort cancels that, with a warning in the log, or waits for it if it is a thread.
 
-## What it costs
-That start aborts the server's running transactions, as `failure`. It also happens for a harmless helper that an aborted handler was the first to start.
+## What stays, and why
+A handler can pass work on by a list, a `SimpleQueue`, a pipe or a library's own worker, and in Rust by any spawned task. That work then changes the server's memory by a plain assignment. Neither step passes through code of ours, so the package sees what it sees of a handler that has passed nothing on.
+It could be safe only by keeping every abort's locks for ever, or by starting the server anew after every abort, which loses volatile state.
+A worker that takes over 10 s, or takes several items before it works on the first, escapes too.
 
-## Why the rest is a bound
-*Work that a transaction gives to a queue, or to a thread or task that it does not await, is outside it.* The program has chosen a server with its own state, and changes that from outside its handler, by an assignment that passes through no code of ours. The same holds for Rust's spawned tasks, and for a Java pool on a thread without the transaction.
-- Endless loops, a library's own workers, a framework's background tasks and whatever ran before are spared. A handler puts an item into a queue: in one program it is the aborted transaction's value, and in another a line for a log. Nothing that the package sees differs.
-- A daemon thread that loops goes on in a server with volatile state, or with state that outlasts `recover`. To start over would lose committed data, and so could ending a thread that flushes it. Keeping the locks was tried, and [hung such servers](abort-waits-for-ever-for-a-helper-thread.md).
+To let a handler run on until it has its worker's answer would help those that wait for one. We did not build it: a deadlock's victim may be waiting in just that way, and would keep its locks.
 
 A store is not affected.
 
 ## Tests
-`test_a_slow_daemon_thread_changes_nothing_after_its_abort` and `test_a_recoverable_server_starts_over_if_a_thread_outlives_an_abort`. `test_a_thread_that_loops_is_outside_its_transaction` shows the bound.
+`test_a_handler_cannot_start_a_daemon_thread` and `test_an_abort_leaves_marked_helpers_and_child_processes_alone`. `test_work_in_a_plain_list_does_not_outlive_its_abort` is expected to fail.

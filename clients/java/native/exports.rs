@@ -255,11 +255,9 @@ export! {
         Ok(OWNERS.get(owner)?.caller.age().try_into()?)
     }
 
-    fn call(env, owner: jlong, host: jint, service: JString, request: JByteArray, is_own: jboolean) -> jbyteArray {
+    fn call(env, owner: jlong, host: jint, service: JString, request: JByteArray, flow: jlong) -> jbyteArray {
         let (service, request) = (text(env, &service)?, env.convert_byte_array(&request)?);
-        let caller = &OWNERS.get(owner)?.caller;
-        // No job of a pool can be told from the next, so each call of another thread is a flow.
-        let mut caller = if is_own != 0 { caller.shared() } else { caller.clone() };
+        let mut caller = OWNERS.get(owner)?.caller_in(flow);
         let reply = match host.try_into() {
             Ok(host) => wait(caller.call(host, &service, request))?,
             Err(_) => wait(caller.call_service(&service, request))?,

@@ -1,6 +1,6 @@
 //! A transaction that a Java thread owns, with the XA resources that it has enlisted.
 
-use std::{pin::pin, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use amalgam::{Abort, Caller, Error, Host, Reason, Result, Transaction, TxnId};
 use parking_lot::Mutex;
@@ -17,6 +17,8 @@ use crate::{
 
 pub struct Owner {
     pub caller: Caller,
+    /// The flows that have made calls, by the numbers that Java gives them.
+    flows: Mutex<BTreeMap<i64, Caller>>,
     host: Host,
     is_ending: watch::Sender<bool>,
     prepares: mpsc::UnboundedSender<Prepare>,
@@ -37,11 +39,21 @@ impl Owner {
         let (caller, (sender, prepares)) = (Caller::clone(&txn), mpsc::unbounded_channel());
         Self {
             caller,
+            flows: Mutex::default(),
             host,
             is_ending: watch::Sender::new(false),
             prepares: sender,
             resources: Mutex::default(),
             active: Mutex::new(Some(Active { txn, prepares, joins: Vec::new(), suspension: None })),
+        }
+    }
+
+    /// Flow 0 is that of the transaction's own thread. One with a negative number makes only this call.
+    pub fn caller_in(&self, flow: i64) -> Caller {
+        match flow {
+            ..0 => self.caller.clone(),
+            0 => self.caller.shared(),
+            _ => self.flows.lock().entry(flow).or_insert_with(|| self.caller.clone()).shared(),
         }
     }
 

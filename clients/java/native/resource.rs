@@ -171,6 +171,8 @@ impl Session {
 }
 
 impl Server for Session {
+    /// Its calls only make it join. Statements reach the database past it.
+    const KEEPS_FLOWS_APART: bool = true;
     const PREPARES_WHEN_ASKED: bool = true;
 
     /// An owner makes one empty call, so that its transaction joins.

@@ -4,12 +4,24 @@ import static org.junit.Assert.assertTrue;
 
 import amalgam.AbortedException;
 import amalgam.Reason;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import javax.transaction.RollbackException;
 import org.junit.Test;
 
 /** No flow may change what another has read or written. */
 public class FlowTest extends Fixture {
+  private static boolean run(Statement statement, String sql) {
+    try {
+      return statement.execute(sql);
+    } catch (SQLException error) {
+      throw new AssertionError(error);
+    }
+  }
+
   @Test
   public void jobsOfOneThreadDoNotChangeWhatAnotherHasRead() throws Exception {
     var worker = Executors.newSingleThreadExecutor();
@@ -26,6 +38,49 @@ public class FlowTest extends Fixture {
       manager.rollback();
       worker.shutdown();
     }
+  }
+
+  @Test
+  public void eachResumptionOnAnotherThreadIsOneNewFlow() throws Exception {
+    var worker = Executors.newSingleThreadExecutor();
+    manager.begin();
+    var txn = manager.suspend();
+    Callable<String> job =
+        () -> {
+          manager.resume(txn);
+          try {
+            txn.call(1, "inventory", "count " + cell);
+            return txn.call(1, "inventory", "add " + cell + " 1");
+          } finally {
+            manager.suspend();
+          }
+        };
+    try {
+      assertEquals("1", worker.submit(job).get());
+      var error = assertThrows(ExecutionException.class, worker.submit(job)::get);
+      assertEquals(Reason.VETOED, reason(error));
+    } finally {
+      txn.rollback();
+      worker.shutdown();
+    }
+  }
+
+  @Test
+  public void databaseThatOneFlowHasReadIsClosedToAllOthers() throws Exception {
+    String read = "SELECT n FROM cells WHERE name = '" + cell + "'";
+    String write = "UPDATE cells SET n = 1 WHERE name = '" + cell + "'";
+    manager.begin();
+    var txn = amalgam.current();
+    try (var connection = pool.getConnection();
+        var statement = connection.createStatement()) {
+      result(Rig.inBackground(() -> statement.execute(write)));
+      statement.execute(read);
+      result(Rig.inBackground(() -> txn.shared(() -> run(statement, write))));
+      var other = Rig.inBackground(() -> statement.execute(write));
+      assertSays("another flow", assertThrows(ExecutionException.class, other::get));
+    }
+    assertEquals(Reason.VETOED, reason(assertThrows(RollbackException.class, manager::commit)));
+    assertEquals("0 0", Rig.both(cell));
   }
 
   @Test

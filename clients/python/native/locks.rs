@@ -2,7 +2,7 @@
 
 use amalgam::{
     TxnId,
-    flows::{KeyRule, Origin, User},
+    flows::{KeyRule, Origin, User, WholeServer},
     locks::{self, Acquired, CallOrder, Mode, Rank, Reporter, Turn},
     store,
 };
@@ -21,6 +21,7 @@ pub struct LockTable {
     /// Of the calls that are running.
     origins: FxHashMap<u64, Origin>,
     flows: FxHashMap<TxnId, KeyRule>,
+    whole: WholeServer,
     outbox: Outbox,
 }
 
@@ -28,8 +29,16 @@ pub struct LockTable {
 impl LockTable {
     #[new]
     fn new(host: u32) -> Self {
-        let (order, origins, flows) = Default::default();
-        Self { table: locks::LockTable::new(), order, host, origins, flows, outbox: Outbox::new() }
+        let (order, origins, flows, whole) = Default::default();
+        Self {
+            table: locks::LockTable::new(),
+            order,
+            host,
+            origins,
+            flows,
+            whole,
+            outbox: Outbox::new(),
+        }
     }
 
     fn holds(&self, txn: Id, key: &Bound<PyAny>, exclusive: bool) -> PyResult<bool> {
@@ -71,6 +80,26 @@ impl LockTable {
     fn end_call(&mut self, txn: Id, call: u64) {
         self.origins.remove(&call);
         self.order.end(txn_of(txn), call);
+        self.leave_server(txn, call);
+    }
+
+    fn claim_server(&mut self, txn: Id, call: u64, parent: Option<u64>, timeout_ms: Option<u32>) {
+        let origin = self.origins.get(&call).cloned().unwrap_or_default();
+        self.whole.begin((txn_of(txn), call), origin, parent, timeout_ms);
+    }
+
+    fn await_server(&mut self, txn: Id, call: u64) -> PyResult<Option<Hurdle>> {
+        let turn = self.whole.take_turn(self.outbox.now(), (txn_of(txn), call));
+        let turn = turn.map_err(|abort| raise(store::Stop::Aborted(abort)))?;
+        Ok((turn == Turn::Later).then_some(Hurdle(store::Hurdle::Call(txn_of(txn), call))))
+    }
+
+    fn note_return(&mut self, txn: Id, call: u64) -> PyResult<()> {
+        self.whole.note_return((txn_of(txn), call)).map_err(|it| raise(store::Stop::Aborted(it)))
+    }
+
+    fn leave_server(&mut self, txn: Id, call: u64) {
+        self.whole.leave((txn_of(txn), call));
     }
 
     fn take_turn(
@@ -86,7 +115,10 @@ impl LockTable {
         let turn = turn.map_err(|abort| raise(store::Stop::Aborted(abort)))?;
         if turn == Turn::Now {
             let user = User { origin: self.origins.get(&call).cloned().unwrap_or_default(), flow };
-            let noted = self.flows.entry(txn).or_default().note(&user, &key, mode_of(exclusive));
+            let flows = self.flows.entry(txn).or_default();
+            // What is done under an exclusive lock cannot be seen, so it may be an overwrite.
+            let checked = if exclusive { flows.check_overwrite(&user, &key) } else { Ok(()) };
+            let noted = checked.and_then(|()| flows.note(&user, &key, mode_of(exclusive)));
             noted.map_err(|abort| raise(store::Stop::Aborted(abort)))?;
         }
         Ok((turn == Turn::Later).then_some(Hurdle(store::Hurdle::Call(txn, call))))
@@ -105,6 +137,7 @@ impl LockTable {
 
     fn release(&mut self, txn: Id) {
         self.flows.remove(&txn_of(txn));
+        self.whole.end(txn_of(txn), None);
         self.table.release(txn_of(txn));
     }
 
@@ -112,6 +145,7 @@ impl LockTable {
         if let Some(flows) = self.flows.remove(&txn_of(txn)) {
             self.flows.insert(txn_of(heir), flows);
         }
+        self.whole.end(txn_of(txn), Some(txn_of(heir)));
         self.table.bequeath(txn_of(txn), txn_of(heir));
     }
 
@@ -131,10 +165,14 @@ impl LockTable {
         }
         let grants = std::iter::from_fn(|| self.table.poll_grant());
         let grants = grants.map(|it| store::Hurdle::Lock(it.txn, it.ticket));
-        let woken = std::iter::from_fn(|| self.order.poll_woken(self.outbox.now()));
+        let now = self.outbox.now();
+        let woken = std::iter::from_fn(|| {
+            self.order.poll_woken(now).or_else(|| self.whole.poll_woken(now))
+        });
         let woken = woken.map(|(txn, call)| store::Hurdle::Call(txn, call));
         let cleared = grants.chain(woken).map(Hurdle).collect();
-        let wake_at = self.table.wake_at().into_iter().chain(self.order.wake_at()).min();
+        let alarms = [self.table.wake_at(), self.order.wake_at(), self.whole.wake_at()];
+        let wake_at = alarms.into_iter().flatten().min();
         self.outbox.take(py, cleared, wake_at)
     }
 }

@@ -131,32 +131,12 @@ def labels(monkeypatch):
     return labels
 
 
-async def test_a_single_flow_that_calls_in_turn_sends_no_labels(cluster, owner, labels):
+async def test_a_single_flow_that_calls_in_turn_numbers_each_call_but_its_first(
+    cluster, owner, labels
+):
     await owner.transact(count_up)
     await transact_blocking(cluster, count)
-    assert labels == [[]] * 4
-
-
-@pytest.mark.parametrize("child", ["task", "job"])
-async def test_an_owner_beside_its_child_has_a_label_as_a_store_of_0_3_0_needs(
-    cluster, owner, labels, child
-):
-    async def beside_task(tx):
-        has_read = asyncio.Event()
-        task = asyncio.create_task(has_read.wait())
-        await count_up(tx, lambda: has_read.set() or task)
-
-    def beside_job(tx):
-        with ThreadPoolExecutor(1) as pool:
-            has_read = threading.Event()
-            job = pool.submit(has_read.wait, 60)
-            count(tx, lambda: has_read.set() or job.result())
-
-    await (
-        owner.transact(beside_task) if child == "task" else transact_blocking(cluster, beside_job)
-    )
-    [read], [write] = labels
-    assert read == write
+    assert [len(it) for it in labels] == [0, 1, 0, 1]
 
 
 async def test_the_users_of_a_shared_handle_may_be_any_tasks_or_threads(owner):

@@ -3,6 +3,7 @@
 
 import asyncio
 import contextvars
+import queue
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,10 +13,11 @@ import anyio
 import httpx
 import pytest
 import uvloop
+from cluster import eventually
 from helpers import Interrupted, once_async, serving
 from mock_daemon import daemon_for, txn
 
-from amalgam import Aborted, AsyncHost, Vetoed, _lineage
+from amalgam import Aborted, AsyncHost, Vetoed
 from amalgam.http import Join, joined, unchecked
 from amalgam.server import Server, Style, Vote, door, serve
 
@@ -50,7 +52,7 @@ class Sign(Server):
             case b"shared":
                 self.task = asyncio.create_task(self.paint(), context=contextvars.Context())
             case b"thread":
-                threading.Thread(target=self.paint_slowly, daemon=True).start()
+                threading.Thread(target=self.paint_slowly).start()
             case b"timer":
                 threading.Timer(3600, self.paint_slowly).start()
             case b"shield":
@@ -99,21 +101,6 @@ async def test_what_a_handler_leaves_behind_does_not_outlive_its_abort(cluster, 
         if hasattr(sign, "task"):
             await asyncio.wait([sign.task])
         assert sign.events == events.split()
-
-
-async def test_a_job_is_awaited_although_an_owner_has_begun_after_the_server(cluster, monkeypatch):
-    sign, host = Sign(), AsyncHost(cluster.socket(0))
-    async with host, serving(cluster, 1, "sign", Style.TWO_PHASE, sign):
-        with suppress(Vetoed):
-            async with host.transaction() as tx:
-                await tx.call(1, "sign", "nothing")
-                # As when the process's first blocking owner begins only now.
-                monkeypatch.setattr(ThreadPoolExecutor, "submit", ThreadPoolExecutor.submit)
-                _lineage.trace_pools.__wrapped__()
-                await tx.call(1, "sign", "pool")
-                await tx.call(1, "sign", "veto")
-        await sign.ended.wait()
-        assert sign.events == ["painted", "ended"]
 
 
 async def test_a_task_that_a_library_starts_for_itself_outlives_an_abort(cluster):
@@ -221,8 +208,8 @@ async def abort_after(cluster, start):
     return server
 
 
-async def test_an_abort_leaves_endless_helpers_and_child_processes_alone(cluster, monkeypatch):
-    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 3600)
+async def test_an_abort_leaves_marked_helpers_and_child_processes_alone(cluster):
+    outside = contextvars.Context()
 
     def report():
         while True:
@@ -233,34 +220,42 @@ async def test_an_abort_leaves_endless_helpers_and_child_processes_alone(cluster
             await asyncio.Event().wait()
 
     async def start(_):
-        threading.Thread(target=report, daemon=True).start()
-        return asyncio.create_task(flush()), await asyncio.create_subprocess_exec("sleep", "150")
+        outside.run(threading.Thread(target=report, daemon=True).start)
+        tasks = asyncio.create_task(flush(), context=outside), asyncio.create_task(flush())
+        return *tasks, await asyncio.create_subprocess_exec("sleep", "150")
 
-    task, child = (await abort_after(cluster, start)).started
+    marked, own, child = (await abort_after(cluster, start)).started
     child.kill()
     await child.wait()
-    assert task.cancel()
+    assert marked.cancel() and own.cancelled()
 
 
-async def test_an_abort_cancels_a_handlers_timers_unless_they_repeat(cluster):
+async def test_an_abort_cancels_a_handlers_timers_unless_they_are_marked(cluster):
     loop = asyncio.get_running_loop()
 
     def tick():
         loop.call_later(3600, tick)
 
     async def start(sign):
-        at = loop.call_at(loop.time() + 3600, sign.paint_slowly)
-        return at, loop.call_later(3600, sign.paint_slowly), loop.call_later(3600, tick)
+        return (
+            loop.call_at(loop.time() + 3600, sign.paint_slowly),
+            loop.call_later(3600, sign.paint_slowly),
+            loop.call_later(3600, tick),
+            loop.call_later(3600, tick, context=contextvars.Context()),
+        )
 
     timers = (await abort_after(cluster, start)).started
-    assert [it.cancelled() for it in timers] == [True, True, False]
+    assert [it.cancelled() for it in timers] == [True, True, True, False]
 
 
-async def test_an_abort_waits_for_a_timer_that_is_nearly_due(cluster):
+async def test_an_abort_does_not_wait_for_a_timer_that_is_seconds_away(cluster, monkeypatch):
+    monkeypatch.setattr("amalgam.server._offspring._PATIENCE_S", 3600)
+
     async def start(sign):
-        asyncio.get_running_loop().call_later(0.5, lambda: sign.events.append("released"))
+        return asyncio.get_running_loop().call_later(600, lambda: sign.events.append("expired"))
 
-    assert (await abort_after(cluster, start)).events == ["released", "ended"]
+    server = await abort_after(cluster, start)
+    assert server.events == ["ended"] and server.started.cancelled()
 
 
 def test_a_handler_may_set_a_timer_that_is_due_at_once_under_uvloop(cluster):
@@ -273,7 +268,7 @@ def test_a_handler_may_set_a_timer_that_is_due_at_once_under_uvloop(cluster):
 
 
 async def test_a_shielded_task_keeps_no_locks_for_ever(cluster, monkeypatch):
-    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
+    monkeypatch.setattr("amalgam.server._offspring._PATIENCE_S", 0)
 
     async def start(sign):
         return asyncio.shield(sign.paint())
@@ -281,85 +276,75 @@ async def test_a_shielded_task_keeps_no_locks_for_ever(cluster, monkeypatch):
     assert (await abort_after(cluster, start)).events == ["ended"]
 
 
-async def events_with_a_daemon_thread(cluster, monkeypatch, work):
-    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
-    may_go_on = threading.Event()
-
+async def test_a_handler_cannot_start_a_daemon_thread(cluster):
     class Starter(Sign):
         async def handle(self, call, request):
-            self.thread = threading.Thread(target=work, args=[self, may_go_on], daemon=True)
-            self.thread.start()
-            raise Vetoed("no")
+            self.thread = threading.Thread(target=self.paint_slowly, daemon=True)
+            with suppress(Vetoed):
+                self.thread.start()
+            return b""
 
     sign, host = Starter(), AsyncHost(cluster.socket(0))
-    async with host, serving(cluster, 1, "sign", Style.STANDARD, sign):
-        with pytest.raises(Vetoed):
+    async with host, serving(cluster, 1, "sign", Style.TWO_PHASE, sign):
+        with pytest.raises(Vetoed, match=r"daemon thread.*contextvars.Context"):
             await once_async(host, 1, "sign", "")
-        await sign.ended.wait()
-    may_go_on.set()
-    await asyncio.to_thread(sign.thread.join)
-    return sign.events
+    assert sign.thread.ident is None
 
 
-def paint_in_a_loop(sign, may_go_on):
-    while may_go_on.wait() and "painted" not in sign.events:
-        sign.events.append("painted")
+@pytest.mark.parametrize("says_done", [False, True])
+@pytest.mark.parametrize("kind", [asyncio.Queue, queue.Queue])
+async def test_an_abort_waits_for_its_item_in_a_workers_queue(cluster, kind, says_done):
+    jobs = kind()
+
+    async def work():
+        while sign := await jobs.get():
+            await sign.paint_soon()
+            if says_done:
+                jobs.task_done()
+
+    def work_in_thread():
+        for sign in iter(jobs.get, None):
+            sign.paint_slowly()
+            if says_done:
+                jobs.task_done()
+
+    async def start(sign):
+        jobs.put_nowait(sign)
+
+    is_async = kind is asyncio.Queue
+    worker = asyncio.create_task(work() if is_async else asyncio.to_thread(work_in_thread))
+    await asyncio.to_thread(
+        eventually, lambda: jobs._getters if is_async else jobs.not_empty._waiters
+    )
+    try:
+        assert (await abort_after(cluster, start)).events == ["painted", "ended"]
+    finally:
+        jobs.put_nowait(None)
+        await worker
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
-async def test_a_slow_daemon_thread_changes_nothing_after_its_abort(cluster, monkeypatch):
-    def work(sign, may_go_on):
-        may_go_on.wait()
-        sign.events.append("painted")
+async def test_an_abort_does_not_wait_at_a_queue_without_a_worker(cluster, monkeypatch):
+    monkeypatch.setattr("amalgam.server._offspring._PATIENCE_S", 3600)
 
-    assert await events_with_a_daemon_thread(cluster, monkeypatch, work) == ["ended"]
+    async def start(sign):
+        await asyncio.Queue().put(sign)
 
-
-async def test_a_recoverable_server_starts_over_if_a_thread_outlives_an_abort(cluster, monkeypatch):
-    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
-    may_go_on, threads = threading.Event(), []
-
-    class Starter(Sign):
-        async def handle(self, call, request):
-            await self.locks.acquire(call, b"sign", exclusive=True)
-            if request:
-                args = self, may_go_on
-                threads.append(threading.Thread(target=paint_in_a_loop, args=args, daemon=True))
-                threads[0].start()
-                raise Vetoed("no")
-            may_go_on.set()
-            await asyncio.to_thread(threads[0].join)
-            return " ".join(self.events)
-
-    async def recover(start):
-        sign = Starter()
-        sign.locks = start.locks
-        return sign
-
-    server = asyncio.create_task(serve("sign", Style.TWO_PHASE, recover, socket=cluster.socket(1)))
-    await asyncio.to_thread(cluster.await_server, 1, "sign")
-    async with AsyncHost(cluster.socket(0)) as host:
-        with pytest.raises(Vetoed):
-            await once_async(host, 1, "sign", "start")
-        assert "painted" not in await once_async(host, 1, "sign", "")
-    server.cancel()
+    assert (await abort_after(cluster, start)).events == ["ended"]
 
 
 class Stands(Exception):
     pass
 
 
-# A bound: journal/bugs/shared-helper-writes-after-an-abort.md
-async def test_a_thread_that_loops_is_outside_its_transaction(cluster, monkeypatch):
-    events = await events_with_a_daemon_thread(cluster, monkeypatch, paint_in_a_loop)
-    assert events == ["ended", "painted"]
-
-
-# Known issue: journal/bugs/near-timer-keeps-an-aborts-locks.md
+# Known issue: journal/bugs/shared-helper-writes-after-an-abort.md
 @pytest.mark.xfail(raises=Stands, strict=True)
-async def test_an_abort_does_not_wait_for_a_timer_that_is_seconds_away(cluster):
-    async def start(sign):
-        asyncio.get_running_loop().call_later(4, lambda: sign.events.append("expired"))
+async def test_work_in_a_plain_list_does_not_outlive_its_abort(cluster):
+    jobs = []
 
-    if (await abort_after(cluster, start)).events[0] == "expired":
+    async def start(sign):
+        jobs.append(sign.paint)
+
+    sign = await abort_after(cluster, start)
+    await jobs.pop()()  # As a worker would.
+    if sign.events == ["ended", "painted"]:
         raise Stands

@@ -8,7 +8,7 @@ from contextlib import suppress
 import pytest
 from helpers import once_async, storing
 
-from amalgam import Aborted, AsyncHost, Host, Timeout, Vetoed
+from amalgam import Aborted, AsyncHost, Host, Timeout
 
 
 class Stands(Exception):
@@ -49,31 +49,3 @@ async def test_a_cycle_through_a_lock_of_asyncio_is_a_deadlock(cluster):
         except Timeout as abort:
             await second
             raise Stands from abort
-
-
-@pytest.mark.anyio
-async def test_calls_in_turn_commit_beside_a_slow_one(cluster):
-    are_done = asyncio.Event()
-
-    async def cell(access, value):
-        await access.put("n", value)
-        return b""
-
-    async def front(access, value):
-        if value:
-            return await access.tx.call(2, "cell", value)
-        await are_done.wait()
-        return b""
-
-    host = AsyncHost(cluster.socket(0), timeout=60)
-    async with host, storing(cluster, 2, "cell", cell), storing(cluster, 1, "front", front):
-        try:
-            async with host.transaction() as tx, asyncio.TaskGroup() as group:
-                group.create_task(tx.call(1, "front", ""))
-                await tx.call(1, "front", "1")
-                await tx.call(1, "front", "2")
-                are_done.set()
-        except ExceptionGroup as errors:
-            if errors.subgroup(Vetoed):
-                raise Stands from None
-            raise

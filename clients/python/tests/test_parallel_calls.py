@@ -2,9 +2,10 @@
 """A transaction's parallel calls at one server are serializable."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
-from helpers import once_async, storing
+from helpers import once_async, serving, storing
 
 from amalgam import AsyncHost, Vetoed
 from amalgam.server import Server, Style, Vote, serve
@@ -125,3 +126,150 @@ async def test_transact_makes_calls_whose_handlers_share_a_key_one_by_one(cluste
     async with host, storing(cluster, 1, "up", count_up), storing(cluster, 2, "cell", cell):
         await host.transact(work)
         assert await once_async(host, 2, "cell", "") == "3"
+
+
+async def test_calls_in_turn_commit_beside_a_slow_one(cluster):
+    are_done = asyncio.Event()
+
+    async def cell(access, value):
+        await access.put("n", value)
+        return b""
+
+    async def front(access, value):
+        if value:
+            return await access.tx.call(2, "cell", value)
+        await are_done.wait()
+        return b""
+
+    host = AsyncHost(cluster.socket(0), timeout=60)
+    async with (
+        host,
+        storing(cluster, 2, "cell", cell),
+        storing(cluster, 1, "front", front),
+        host.transaction() as tx,
+        asyncio.TaskGroup() as group,
+    ):
+        group.create_task(tx.call(1, "front", ""))
+        await tx.call(1, "front", "1")
+        await tx.call(1, "front", "2")
+        are_done.set()
+
+
+@pytest.mark.parametrize("is_in_turn", [False, True])
+async def test_a_call_in_the_background_is_not_overwritten(cluster, is_in_turn):
+    has_read = asyncio.Event()
+
+    async def till(access, request):
+        if request == b"deposit":
+            await has_read.wait()
+            await access.put("n", str(int(await access.get_for_update("n") or 0) + 1))
+        elif request:
+            await access.put("n", request)
+        else:
+            seen = await access.get("n") or b"0"
+            has_read.set()
+            return seen
+        return b""
+
+    async with AsyncHost(cluster.socket(0), timeout=60) as host, storing(cluster, 1, "s", till):
+        with pytest.raises(Vetoed, match="would overwrite"):
+            async with host.transaction() as tx:
+                tx._turn = asyncio.Lock() if is_in_turn else None  # As in a retry.
+                deposit = asyncio.create_task(tx.call(1, "s", "deposit"))
+                seen = await tx.call(1, "s", "")
+                await deposit
+                await tx.call(1, "s", str(int(seen) + 1))
+
+
+async def test_a_call_that_is_cancelled_while_it_waits_for_its_turn_is_still_made(cluster):
+    has_begun, may_end = asyncio.Event(), asyncio.Event()
+
+    async def slow(access, _):
+        has_begun.set()
+        await may_end.wait()
+        return b""
+
+    async with AsyncHost(cluster.socket(0), timeout=60) as host, storing(cluster, 1, "s", slow):
+        async with host.transaction() as tx:
+            tx._turn = asyncio.Lock()  # As in a retry.
+            first = asyncio.create_task(tx.call(1, "s", ""))
+            second = asyncio.create_task(tx.call(2, "inventory", "add tea 1"))
+            await has_begun.wait()
+            second.cancel()
+            await asyncio.wait([second])
+            may_end.set()
+            await first
+        assert await once_async(host, 2, "inventory", "count tea") == "1"
+
+
+class Purse(Server):
+    """It takes none of the package's locks."""
+
+    coins = 0
+
+    async def handle(self, call, request):
+        if request == b"again":
+            await call.call(1, "s", "deposit")
+        coins = self.coins
+        await asyncio.sleep(0.02)
+        self.coins = coins + bool(request)
+        return str(self.coins)
+
+    async def vote(self, call):
+        return Vote.VOLATILE
+
+
+@pytest.mark.parametrize("keeps_flows_apart", [False, True])
+async def test_a_call_without_a_lock_counts_for_its_whole_server(cluster, keeps_flows_apart):
+    async def part(tx):
+        await tx.call(1, "s", "deposit")
+
+    async def two_flows(tx):
+        for _ in range(2):
+            await asyncio.create_task(part(tx))
+
+    purse, host = Purse(), AsyncHost(cluster.socket(0), timeout=60)
+    purse.keeps_flows_apart = keeps_flows_apart
+    async with host, serving(cluster, 1, "s", Style.TWO_PHASE, purse):
+        if keeps_flows_apart:
+            return await host.transact(two_flows)
+        assert sorted(await in_parallel(host, *["deposit"] * 3)) == [b"1", b"2", b"3"]
+        assert await once_async(host, 1, "s", "again") == "5"
+        with pytest.raises(Vetoed, match=r"whole server.*keeps_flows_apart"):
+            await host.transact(two_flows)
+
+
+@pytest.mark.parametrize("voters", [[2], [2, 0]])
+async def test_two_voters_lose_no_update(cluster, voters):
+    class Teller(Server):
+        def __init__(self):
+            self.callers = set()
+
+        async def handle(self, call, request):
+            self.callers |= {call.id} if request == b"deposit" else set()
+            return b""
+
+        async def vote(self, call):
+            if call.id in self.callers:
+                await call.call(1, "s", str(int(await call.call(1, "s", "")) + 1))
+            return Vote.VOLATILE
+
+    async def cell(access, value):
+        if value:
+            await access.put("n", value)
+        return await access.get("n") or b"0"
+
+    async def work(tx):
+        await tx.call(1, "s", "0")
+        for voter in voters:
+            await tx.call(voter, "teller", "deposit")
+
+    async with (
+        AsyncHost(cluster.socket(0), timeout=60) as host,
+        storing(cluster, 1, "s", cell),
+        serving(cluster, 2, "teller", Style.TWO_PHASE, Teller()),
+        serving(cluster, 0, "teller", Style.TWO_PHASE, Teller()),
+    ):
+        with pytest.raises(Vetoed) if len(voters) > 1 else nullcontext():
+            await host.transact(work)
+        assert await once_async(host, 1, "s", "") == ("0" if len(voters) > 1 else "1")

@@ -222,6 +222,7 @@ impl From<Visit<Postgres>> for Sql {
 }
 
 impl Server for Postgres {
+    const KEEPS_FLOWS_APART: bool = true;
     const PREPARES_WHEN_ASKED: bool = true;
     const MARKS_CUTS: bool = true;
     const HEEDS_READ_ONLY: bool = true;

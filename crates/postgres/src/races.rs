@@ -1,8 +1,8 @@
 //! Applies [the rule for flows](amalgam::flows) to rows. A statement that names no key counts for its whole table.
 
 use amalgam::{
-    Caller, Reason,
-    flows::{Rule, Use},
+    Abort, Caller, Reason,
+    flows::{Outdated, Rule, Use},
     locks::Mode,
 };
 use amalgam_sql::{Kind, Lexeme, lex};
@@ -46,9 +46,15 @@ impl Races {
             let clash = earlier.iter().find_map(|(old, theirs)| {
                 self.rule.clash(&new, old).filter(|_| rows.overlaps(theirs))
             });
+            let what = format_args!("the rows of `{:.100}`", query.text);
+            let refusal = |abort: Abort| Trouble::Refused(Reason::Vetoed, abort.detail);
             if let Some(clash) = clash {
-                let what = format_args!("the rows of `{:.100}`", query.text);
-                return Err(Trouble::Refused(Reason::Vetoed, clash.veto(what).detail));
+                return Err(refusal(clash.veto(what)));
+            }
+            if mode == Mode::Exclusive {
+                let of_rows = earlier.iter().filter(|it| rows.overlaps(&it.1)).map(|it| &it.0);
+                let outdated = Outdated::after(of_rows);
+                outdated.map_or(Ok(()), |it| it.check(&new, what)).map_err(refusal)?;
             }
             // There are three kinds of use.
             match self.uses.iter_mut().rev().take(3).find(|it| it.0.is_like(&new)) {

@@ -19,13 +19,14 @@ use crate::{
     block::Block,
     credential::Credential,
     flows::{Handle, Origin, Sender, User},
-    link::{Link, lock, unexpected},
+    link::{Asked, Link, lock, unexpected},
     owner::{
         Deadline,
         identity::{self, Identity},
     },
     store::escape,
     token::Arrival,
+    unstoppable::Unstoppable,
 };
 
 /// More calls than this at once, from one owner's transaction or one handler, wait their turn.
@@ -57,6 +58,8 @@ pub struct Caller {
     outstanding: Arc<Semaphore>,
     progress: Arc<Mutex<Progress>>,
     handle: Handle,
+    /// For the handle that a call keeps: when that was created, by its [`Sender`]'s clock.
+    created_at: u32,
 }
 
 /// What the clones of a caller have come to, on whichever threads.
@@ -92,6 +95,8 @@ pub(crate) struct Outstanding {
     pub received: Option<Arrival>,
     /// The flow that has made it, unless it is a question to the daemon, which reaches no server.
     flow: Option<u32>,
+    /// Among the calls of its batch.
+    place: u32,
     /// Its labels.
     pub tasks: Vec<u64>,
     _permit: OwnedSemaphorePermit,
@@ -119,7 +124,7 @@ impl Outstanding {
 impl Drop for Outstanding {
     fn drop(&mut self) {
         if let Some(flow) = self.flow {
-            lock(&self.progress).sender.end(flow);
+            lock(&self.progress).sender.end(flow, self.place);
         }
     }
 }
@@ -143,6 +148,7 @@ impl Caller {
             outstanding,
             progress: Arc::default(),
             handle: Handle::default(),
+            created_at: 0,
         }
     }
 
@@ -167,7 +173,7 @@ impl Caller {
             ..Self::new(link, invoke.txn, invoke.age)
         };
         lock(&caller.progress).origin = origin;
-        caller.set_sender(Sender::for_handler(invoke.call, invoke.callers.len()));
+        caller.set_sender(Sender::for_handler(invoke.callers.len()));
         if caller.marks.contains(Marks::HAS_RACED) {
             caller.call_one_by_one();
         }
@@ -176,7 +182,9 @@ impl Caller {
 
     /// A voter waits for no lock, so its age does not matter.
     pub(crate) fn for_voter(link: Link, prepare: &Prepare) -> Self {
-        Self { late: true, keeps_locks: prepare.keep_locks(), ..Self::new(link, prepare.txn, 0) }
+        let voter = Self::new(link, prepare.txn, 0);
+        voter.set_sender(Sender::for_voter(voter.link.address()));
+        Self { late: true, keeps_locks: prepare.keep_locks(), ..voter }
     }
 
     /// For a handler in a traced transaction: the W3C `traceparent` of its call, as the parent of
@@ -203,8 +211,11 @@ impl Caller {
 
     /// For a server with data of its own: this flow of this handler, as [the rule](crate::flows) knows it.
     pub fn user(&self) -> User {
-        let flow = self.flow();
-        User { origin: lock(&self.progress).origin.clone(), flow }
+        User { origin: self.origin(), flow: self.flow() }
+    }
+
+    pub(crate) fn origin(&self) -> Origin {
+        lock(&self.progress).origin.clone()
     }
 
     /// Like [`Self::shared`], for a gateway, which cannot see its client's threads.
@@ -222,9 +233,8 @@ impl Caller {
 
     /// The handle that a call keeps, from its creation on.
     pub(crate) fn for_call(&self) -> Self {
-        let caller = self.shared();
-        lock(&self.progress).sender.create(caller.flow());
-        caller
+        let (caller, flow) = (self.shared(), self.flow());
+        Self { created_at: lock(&self.progress).sender.create(flow), ..caller }
     }
 
     pub(crate) fn set_sender(&self, sender: Sender) {
@@ -350,8 +360,10 @@ impl Caller {
         let (caller, service) = (self.for_call(), service.to_owned());
         async move {
             let (txn, within, payload) = (caller.txn, caller.within, within_limit(request)?);
-            let call = |tag, tasks| Call { tag, txn, host, service, payload, within, tasks };
-            caller.call_by(call, true).await
+            let call = move |tag, tasks| Call { tag, txn, host, service, payload, within, tasks };
+            let sender = caller.clone();
+            let sent = Unstoppable::new(async move { sender.send(call, true).await });
+            caller.await_answer(sent, true).await
         }
     }
 
@@ -362,19 +374,27 @@ impl Caller {
     pub async fn confirm(&self) -> Result<()> {
         let (txn, within) = (self.txn, self.within);
         let confirm = |tag, _| Confirm { tag, txn, within };
-        self.call_by(confirm, false).await.map(drop)
+        self.await_answer(self.send(confirm, false), false).await.map(drop)
     }
 
-    /// Makes a request that is answered as a call is.
-    async fn call_by<R: Into<Request>>(
+    /// Makes a request that is answered as a call is, once it has its turn.
+    async fn send<R: Into<Request>>(
         &self,
         request: impl FnOnce(u64, Vec<u64>) -> R,
         may_change: bool,
+    ) -> Result<Asked> {
+        let mut outstanding = self.permit_for(may_change).await?;
+        let tasks = std::mem::take(&mut outstanding.tasks);
+        Ok(self.link.ask_holding(Some(outstanding), |tag| request(tag, tasks)))
+    }
+
+    async fn await_answer(
+        &self,
+        sent: impl Future<Output = Result<Asked>>,
+        may_change: bool,
     ) -> Result<Bytes> {
         let returned = async {
-            let mut outstanding = self.permit_for(may_change).await?;
-            let tasks = std::mem::take(&mut outstanding.tasks);
-            let asked = self.link.ask_holding(Some(outstanding), |tag| request(tag, tasks));
+            let asked = sent.await?;
             let result = asked.await.map_err(Error::before_commit).and_then(Self::result_of);
             if matches!(result, Err(Error::Rejected(_))) {
                 self.identity(|it| it.is_proved = true);
@@ -410,22 +430,23 @@ impl Caller {
         if may_change || self.outstanding.available_permits() == 0 {
             self.recall_abandoned();
         }
+        // The permit comes first, so that a commit or a reply waits for the calls that wait for their turn.
+        let permit = self.outstanding.clone().acquire_owned().await;
+        let _permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
         let turn = lock(&self.progress).turn.clone().filter(|_| may_change);
-        let has_queued = turn.as_ref().is_some_and(|it| it.available_permits() == 0);
         let _turn = match turn {
             Some(turn) => turn.acquire_owned().await.ok(),
             None => None,
         };
-        let permit = self.outstanding.clone().acquire_owned().await;
-        let _permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
         let flow = may_change.then(|| self.flow());
         let mut progress = lock(&self.progress);
         if let Some(abort) = &progress.doom {
             return Err(abort.clone().into());
         }
-        let tasks = flow.map(|it| progress.sender.send(it, has_queued)).unwrap_or_default();
+        let (tasks, place) =
+            flow.map(|it| progress.sender.send(it, self.created_at)).unwrap_or_default();
         let progress = self.progress.clone();
-        Ok(Outstanding { progress, received: None, flow, tasks, _permit, _turn })
+        Ok(Outstanding { progress, received: None, flow, place, tasks, _permit, _turn })
     }
 
     /// To recall a request that was given up may abort the transaction as a failure. If the work gave it up

@@ -35,6 +35,7 @@ pub mod snapshot;
 pub mod store;
 pub mod testing;
 mod token;
+mod unstoppable;
 
 pub use amalgam_wire::{
     Abort, HostId, Identity, Lsn, NEVER_BEGUN, Outcome, PAYLOAD_BYTES_MAX, PLAN_BYTES_MAX,

@@ -10,6 +10,9 @@ pub const TASKS_MAX: usize = 32;
 /// The top 16 bits of a label. Its lowest bit is 0, which that of 0.3.0's numbers for tasks never is.
 const TAG: u64 = 0xf10e;
 
+/// The flows of voters have the numbers from here on. They call at the owner's depth, after all of its flows.
+pub const VOTER_FLOW: u32 = 1 << 31;
+
 /// The batches of plans have the numbers from here on, which no other owner reaches.
 const PLAN_BATCH: u32 = u32::MAX - crate::PLAN_CALLS_MAX as u32;
 
@@ -20,8 +23,8 @@ pub struct Label {
     pub is_batch: bool,
     /// 0 for the owner, 1 for a handler that it has called, and so on up to [`CALLERS_MAX`].
     pub depth: u8,
-    /// Tells one handler's labels from another's, for a server of 0.3.0, which takes each for a task.
-    pub salt: u8,
+    /// For a batch: how many of its calls were sent before this one.
+    pub place: u8,
     /// Of the flow or the batch, among those of its owner or handler.
     pub number: u32,
 }
@@ -30,23 +33,23 @@ impl Label {
     /// For the call in this place of a plan. All are one batch, unless they go one by one.
     pub fn of_plan(place: u8, is_alone: bool) -> Self {
         let number = PLAN_BATCH + if is_alone { u32::from(place) } else { 0 };
-        Self { is_batch: true, depth: 0, salt: place, number }
+        Self { is_batch: true, depth: 0, place, number }
     }
 
     /// The place in its plan of the call that has led to one with these `tasks`, if it is a plan's.
     pub fn place_in_plan(tasks: &[u64]) -> Option<u32> {
         let outermost = Self::decode(*tasks.first()?)?;
         (outermost.is_batch && outermost.depth == 0 && outermost.number >= PLAN_BATCH)
-            .then_some(outermost.salt.into())
+            .then_some(outermost.place.into())
     }
 
     /// As it stands in `tasks`.
     pub fn encode(self) -> u64 {
-        let Self { is_batch, depth, salt, number } = self;
+        let Self { is_batch, depth, place, number } = self;
         TAG << 48
             | u64::from(is_batch) << 47
             | u64::from(depth.min(CALLERS_MAX as u8)) << 41
-            | u64::from(salt) << 33
+            | u64::from(place) << 33
             | u64::from(number) << 1
     }
 
@@ -55,7 +58,7 @@ impl Label {
         (task >> 48 == TAG && task & 1 == 0).then_some(Self {
             is_batch: task >> 47 & 1 == 1,
             depth: (task >> 41) as u8 & 0x3f,
-            salt: (task >> 33) as u8,
+            place: (task >> 33) as u8,
             number: (task >> 1) as u32,
         })
     }

@@ -195,13 +195,6 @@ def provoked_it(record, attempt):
     return any(step.get("http") or "misstep" in step for step in steps)
 
 
-def joined_late(record: Record, attempt: dict) -> bool:
-    """Whether a veto names a key that a lone call has used, and then a call of a fan-out. This excuses nothing."""
-    steps = record.plans.get(attempt["id"], {}).get("steps", [])
-    pairs = ({"op": "all", "steps": [one, later]} for one, later in combinations(steps, 2) if "key" in one and later["op"] == "all")
-    return attempt.get("reason") == "vetoed" and any(f'both lead to "{key}"' in attempt.get("detail", "") for key in contested_keys(pairs))
-
-
 def hosts_of_writers(record: Record, attempt: dict) -> set[int]:
     """As a snapshot opens, it asks the birth hosts of those who are writing in its stores."""
     if not attempt.get("snapshot") or "txn" in attempt:
@@ -213,7 +206,6 @@ def hosts_of_writers(record: Record, attempt: dict) -> set[int]:
 
 def no_false_alarm(record):
     """To blame a host needs a fault or a change, now or in the last 5 s, on one of the attempt's hosts or a majority of theirs."""
-    met, met_max = set(), max(3, len(record.tries) // 1000)  # Transactions. The known issue is ten times as rare.
     for attempt in record.attempts:
         if blames_a_host(record, attempt) and not provoked_it(record, attempt):
             hosts, start, end = record.hosts_of(attempt), attempt["begin_us"] - DECIDED_WITHIN, attempt["end_us"]
@@ -229,10 +221,7 @@ def no_false_alarm(record):
                 or any(low <= end and start <= high for low, high in stalls)
                 or record.faults_on(hosts_of_writers(record, attempt), start, end)
             ):
-                if is_known := joined_late(record, attempt):
-                    met.add(attempt["id"])
-                known = "after a call that had returned, " if is_known and len(met) <= met_max else ""
-                yield f"{known}{name(attempt)} at {end}: {attempt.get('reason', 'unknown')}: {attempt.get('detail')}"
+                yield f"{name(attempt)} at {end}: {attempt.get('reason', 'unknown')}: {attempt.get('detail')}"
 
 
 def no_false_overload(record):

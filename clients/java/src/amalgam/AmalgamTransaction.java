@@ -7,9 +7,7 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -29,8 +27,9 @@ import javax.transaction.xa.XAResource;
 /**
  * A transaction that this process owns. Any threads may make its calls, also in parallel.
  *
- * <p>No flow may change what another has read or written. Its own thread is one flow, and so is
- * each call of any other thread, except within {@link #shared}.
+ * <p>No flow may change what another has read or written. The thread that has begun it is one
+ * flow. Any other is a new flow for each call, or from its resumption to its suspension, except
+ * within {@link #shared}. A database that has given rows to one flow is closed to all others.
  */
 public final class AmalgamTransaction implements Transaction {
   /** How long after its deadline a transaction that nobody has ended is freed. */
@@ -41,6 +40,7 @@ public final class AmalgamTransaction implements Transaction {
   private static final int BRIEF_MILLIS = 200;
 
   final long age;
+  final Flows flows = new Flows();
   /** Its branches start one at a time, so that each can share the turn of an earlier one. */
   final Object starting = new Object();
   /** Null while it is not suspended. */
@@ -65,11 +65,6 @@ public final class AmalgamTransaction implements Transaction {
 
   /** Each call has it shared, so that the commit can wait for them. */
   private final ReentrantReadWriteLock calls = new ReentrantReadWriteLock();
-
-  /** The thread that has begun or last resumed it. */
-  private volatile Thread ownThread = Thread.currentThread();
-
-  private final Set<Thread> sharers = ConcurrentHashMap.newKeySet();
 
   private volatile int status = Status.STATUS_ACTIVE;
   private volatile boolean isInterrupted;
@@ -153,18 +148,12 @@ public final class AmalgamTransaction implements Transaction {
   }
 
   /**
-   * Runs {@code work} on this thread, with its calls in the flow of the transaction's own thread.
-   * Nothing keeps such threads from losing each other's updates, so you must order them.
+   * Runs {@code work} on this thread, with its calls and statements in the flow of the
+   * transaction's own thread. Nothing keeps such threads from losing each other's updates, so you
+   * must order them.
    */
   public <T> T shared(Supplier<T> work) {
-    boolean isOutermost = sharers.add(Thread.currentThread());
-    try {
-      return work.get();
-    } finally {
-      if (isOutermost) {
-        sharers.remove(Thread.currentThread());
-      }
-    }
+    return flows.shared(work);
   }
 
   /** Makes sure that its locks still stand, at servers and in pools, or throws the abort. */
@@ -342,7 +331,7 @@ public final class AmalgamTransaction implements Transaction {
   }
 
   void resume() {
-    ownThread = Thread.currentThread();
+    flows.resume();
     Suspension last = suspension;
     suspension = null;
     if (last != null) {
@@ -352,6 +341,7 @@ public final class AmalgamTransaction implements Transaction {
 
   void suspend(Activity thread) {
     resume();
+    flows.suspend();
     Suspension begun = new Suspension(thread, manager.host, owner);
     suspension = begun;
     begun.watch(this);
@@ -569,9 +559,7 @@ public final class AmalgamTransaction implements Transaction {
     try {
       checkActive();
       hasCalled = true;
-      Thread thread = Thread.currentThread();
-      boolean isOwn = thread == ownThread || sharers.contains(thread);
-      return ask(() -> Native.call(owner, host, service, request, isOwn));
+      return ask(() -> Native.call(owner, host, service, request, flows.current()));
     } catch (AmalgamException error) {
       if (hasAskedToCommit()) {
         doom(AbortedException.of(Reason.VETOED, "a call failed, and nobody waited for it", error));
@@ -620,7 +608,13 @@ public final class AmalgamTransaction implements Transaction {
     try {
       for (int i = 0; !endWorkAfter(i); i++) {
         try {
-          manager.runIn(this, synchronizations.get(i)::beforeCompletion);
+          Runnable flush = synchronizations.get(i)::beforeCompletion;
+          // It comes after all flows, on whichever thread commits.
+          shared(
+              () -> {
+                manager.runIn(this, flush);
+                return null;
+              });
         } catch (RuntimeException error) {
           doom(AbortedException.of(Reason.VETOED, "beforeCompletion threw " + error, error));
         }

@@ -7,6 +7,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Blob;
+import java.sql.CallableStatement;
 import java.sql.Clob;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -133,7 +134,35 @@ class Facade implements InvocationHandler {
     }
     String prepared = name.startsWith("prepare") ? given : name.endsWith("MetaData") ? sql : "";
     Sql sent = new Sql(run, streams, Objects.requireNonNullElse(prepared, ""));
-    return lease.call(effect, sent, () -> wrap(send(method, arguments), method, given));
+    AmalgamTransaction transaction = lease.transaction;
+    if (transaction == null || effect != Effect.STATEMENT || MOVES.contains(name)) {
+      return lease.call(effect, sent, () -> wrap(send(method, arguments), method, given));
+    }
+    long flow = transaction.flows.current();
+    checkFlow(flow);
+    return lease.call(effect, sent, () -> wrap(sendIn(flow, method, arguments), method, given));
+  }
+
+  /** It runs at the gate, so another flow's query may have passed while this one waited. */
+  private Object sendIn(long flow, Method method, Object[] arguments) throws Exception {
+    checkFlow(flow);
+    Object result = send(method, arguments);
+    // `execute` and `getMoreResults` say by true that there are rows.
+    boolean hasRows = result instanceof ResultSet || Boolean.TRUE.equals(result);
+    if (hasRows || target instanceof CallableStatement) {
+      lease.transaction.flows.noteRows(lease.pool, flow);
+    }
+    return result;
+  }
+
+  private void checkFlow(long flow) throws SQLException {
+    if (!lease.transaction.flows.mayUse(lease.pool, flow) && lease.isOpen()) {
+      String why =
+          "another flow of the transaction has read from this database, and an update could be "
+              + "lost: run its statements in one thread, or within `shared` and in an order";
+      AbortedException veto = AbortedException.of(Reason.VETOED, why, null);
+      throw new SQLException(why, "25000", lease.transaction.doom(veto));
+    }
   }
 
   private Effect effectOf(Method method) {

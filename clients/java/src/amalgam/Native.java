@@ -100,7 +100,7 @@ final class Native {
   static native long age(long owner);
 
   /** With a negative host, the daemon finds the service by its name. */
-  static native byte[] call(long owner, int host, String service, byte[] request, boolean isOwn);
+  static native byte[] call(long owner, int host, String service, byte[] request, long flow);
 
   static native void confirm(long owner);
 

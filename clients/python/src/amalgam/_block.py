@@ -35,6 +35,7 @@ class Block(Generic[T]):
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         if not self._call:
             return
+        self._call._flows.excuse()
         self._call._after_block = Vetoed(
             f"a transaction was used after its block: {_ADVICE}. A dependency yields from within "
             "the block, and a streamed body opens the block itself"

@@ -17,14 +17,13 @@ from ._callbacks import finished, hide_first_parameter, require_plain
 from ._caller import AsyncCaller
 from ._credential import Credited
 from ._exchange import Exchange
-from ._flows import runner
 from ._id import TxnId
-from ._lineage import trace_pools
 from ._link import Path
 from ._once import Once, OnceOptions
 from ._owner import AsyncHost, Opening, Retries
 from ._plan import Committed, Plan
 from ._responses import Received
+from ._runners import runner
 from ._snapshot import StoreName, Stores
 from ._token import Response, Status, Token
 from ._transaction import AsyncTransaction
@@ -98,7 +97,7 @@ class Caller(Credited):
         digest: Callable[[T], str | None] | None,
         status: Callable[[T], Status] | None = None,
     ) -> T:
-        token = self._bridge.wait(self._caller._in_flow()._issue(digest is not None))
+        token = self._bridge.wait(self._caller._for_call()._issue(digest is not None))
         try:
             with self._caller._sending():
                 response = send(token)
@@ -156,10 +155,12 @@ class Transaction(Caller):
 
     def checkpoint(self) -> None:
         """See `AsyncTransaction.checkpoint`."""
+        self._caller._flows.excuse()
         self._bridge.wait(self._caller.checkpoint())
 
     def hand_over(self) -> str:
         """See `AsyncTransaction.hand_over`."""
+        self._caller._flows.excuse()
         return self._bridge.wait(self._caller.hand_over())
 
 
@@ -266,13 +267,13 @@ class Host:
         bridge = background()
         tx = bridge.wait(self._host._open(request))
         tx._flows.root = runner()
-        trace_pools()
         try:
             try:
                 yield Transaction(tx)
             except Exception as error:
                 bridge.wait(tx._confirm_grounds(error))
                 raise
+            tx._flows.excuse()
             bridge.wait(tx._finish())
         finally:
             tx._flows.close()  # At exit, the loop may never get to it.

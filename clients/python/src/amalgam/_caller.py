@@ -22,7 +22,7 @@ from ._errors import (
     is_transient,
 )
 from ._exchange import Exchange
-from ._flows import Flows
+from ._flows import Flows, Helper
 from ._id import TxnId, id_to_wire
 from ._link import Link, answer, as_bytes, within_limit
 from ._native import new_secret
@@ -76,7 +76,7 @@ class AsyncCaller(Credited):
     """Makes calls for one transaction: an owner until it commits, a handler until it returns."""
 
     # The handles of one owner or handler share all else.
-    __slots__ = ("__dict__", "__weakref__", "_flow")
+    __slots__ = ("__dict__", "__weakref__", "_created_at", "_flow", "_helper")
 
     #: For a handler in a traced transaction: names the span of its call, as the parent of its own.
     traceparent: str | None = None
@@ -113,6 +113,9 @@ class AsyncCaller(Credited):
         self._flows = flows
         #: The flow that this handle stands for, whoever uses it.
         self._flow: int | None = None
+        #: For the handle that a call keeps: when that was created, and by whom.
+        self._created_at: int | None = None
+        self._helper: Helper | None = None
 
     @property
     def id(self) -> TxnId:
@@ -138,6 +141,15 @@ class AsyncCaller(Credited):
     def _handle_for(self, flow: int) -> Self:
         handle = object.__new__(type(self))
         handle.__dict__, handle._flow = self.__dict__, flow
+        handle._created_at = handle._helper = None
+        return handle
+
+    def _for_call(self) -> Self:
+        """The handle for a call that is created now."""
+        flow = self._flows.current() if self._flow is None else self._flow
+        handle = self._handle_for(flow)
+        handle._created_at = self._flows.sender.create(flow)
+        handle._helper = self._flows.note_work(is_change=False)
         return handle
 
     @overload
@@ -175,26 +187,46 @@ class AsyncCaller(Credited):
         )
         self._ensure_open()
         self._recall_abandoned()
-        call.tasks.extend(await self._depart())
-        returned = self._track(self._link.ask(call))
+        returned = self._send_in_turn(call, self._turn) if self._turn else self._send(call)
         try:
             return await self._result(returned)
         except asyncio.CancelledError:
             self._abandoned.append(returned)
             raise
 
-    async def _depart(self) -> list[int]:
-        """Returns the labels of a call, which must be sent and tracked without another `await`."""
-        has_queued = bool(self._turn and self._turn.locked())
-        if self._turn:
-            async with self._in_time():
-                await self._turn.acquire()
-            try:
-                self._ensure_open()
-            except Exception:
-                self._turn.release()
-                raise
-        return self._flows.sender.send(self._flow or 0, has_queued)
+    def _send(self, call: local.Call) -> asyncio.Future[Any]:
+        tasks, place = self._label()
+        call.tasks.extend(tasks)
+        return self._track(self._link.ask(call), place)
+
+    def _send_in_turn(self, call: local.Call, turn: asyncio.Lock) -> asyncio.Future[Any]:
+        """It waits in a task of its own, so that it is sent even if its caller is cancelled."""
+
+        async def send() -> Any:
+            await turn.acquire()
+            if self._abort:
+                turn.release()
+                return self._abort
+            return await asyncio.shield(self._send(call))
+
+        self._outstanding.add(returned := self._link.loop.create_task(send()))
+        returned.add_done_callback(self._outstanding.discard)
+        return returned
+
+    def _label(self) -> tuple[list[int], int]:
+        """The labels and place of a call, which must be sent and tracked without an `await`."""
+        sender, flow = self._flows.sender, self._flow or 0
+        created_at = sender.create(flow) if self._created_at is None else self._created_at
+        return sender.send(flow, created_at)
+
+    async def _take_turn(self, turn: asyncio.Lock) -> None:
+        async with self._in_time():
+            await turn.acquire()
+        try:
+            self._ensure_open()
+        except Exception:
+            turn.release()
+            raise
 
     @must_start
     async def confirm(self) -> None:
@@ -312,10 +344,13 @@ class AsyncCaller(Credited):
     async def _issue(self, compares_digest: bool) -> Token:
         self._ensure_open()
         self._recall_abandoned()
-        tasks = await self._depart()
+        if self._turn:
+            await self._take_turn(self._turn)
+        tasks, place = self._label()
         txn, secret = id_to_wire(self._txn), new_secret(compares_digest)
         tag, returned = self._link.expect()
-        token = Token(self._link, local.Recall(txn=txn, secret=secret), self._track(returned))
+        self._track(returned, place)
+        token = Token(self._link, local.Recall(txn=txn, secret=secret), returned)
         returned.add_done_callback(lambda _: self._judge(token))
         issue = local.Issue(returned_tag=tag, txn=txn, secret=secret, within=self._within)
         issue.tasks.extend(tasks)
@@ -362,9 +397,12 @@ class AsyncCaller(Credited):
 
     async def _veto_unawaited(self) -> None:
         """Its work has returned. It must not commit without an operation that it asked for."""
-        for _ in range(_CANCELLING_TURNS if self._operations.veto() else 0):
+        flows, operations = self._flows, self._operations
+        flows.excuse()
+        await flows.await_threads()
+        for _ in range(_CANCELLING_TURNS if operations.veto() or flows.veto_of_running() else 0):
             await asyncio.sleep(0)
-        if veto := self._operations.veto() or self._operations.veto_of_failed_task():
+        if veto := operations.veto() or operations.veto_of_failed_task() or flows.veto_of_running():
             self._doom(veto)
 
     def _veto_unheard(self) -> None:
@@ -374,20 +412,25 @@ class AsyncCaller(Credited):
             is_returned = isinstance(notice, local.Returned)
             if notice.result.HasField("rejected") if is_returned else isinstance(notice, Refused):
                 self._doom(Vetoed("a call was rejected, and nobody had waited for its result"))
+        if veto := self._flows.veto_of_cancelled():
+            self._doom(veto)
 
-    def _track(self, returned: asyncio.Future[Any]) -> asyncio.Future[Any]:
+    def _track(self, returned: asyncio.Future[Any], place: int) -> asyncio.Future[Any]:
         self._outstanding.add(returned)
+        returned.add_done_callback(lambda _: self._flows.sender.end(self._flow or 0, place))
         returned.add_done_callback(self._note_return)
         return returned
 
     def _note_return(self, returned: asyncio.Future[Any]) -> None:
         self._outstanding.discard(returned)
-        self._flows.sender.end(self._flow or 0)
         if self._turn:
             self._turn.release()
         if isinstance(notice := returned.result(), local.Returned):
             result = notice.result
-            self._has_changed |= result.HasField("reply") and not result.changed_nothing
+            if result.HasField("reply") and not result.changed_nothing:
+                self._has_changed = True
+                if self._helper:
+                    self._helper.has_changed = True
 
     async def _result(self, returned: asyncio.Future[Any]) -> bytes:
         async with self._in_time():

@@ -1,74 +1,124 @@
 """Which flow creates a call or an operation: a task, a thread, a job of a pool, or a greenlet.
 
 No flow may change what another flow of its transaction has read or written. The Rust SDK labels
-the calls, and servers apply that rule.
+the calls, and servers apply that rule. Nor may a flow be left half done, which is checked here.
 """
 
 import asyncio
 import re
-import sys
-import threading
-import weakref
-from types import CodeType, FrameType
-from typing import Any
+from dataclasses import dataclass
 
 from ._errors import Aborted, Vetoed
-from ._lineage import has_running_child
 from ._native import Sender
+from ._runners import Path, Runner, is_own_thread, is_running, name_of, runner
 
-#: What these packages call is a job of its own, although it may share its thread with others.
-_POOLS = frozenset(
-    ["anyio", "asgiref", "concurrent", "gevent", "multiprocessing", "threading", "trio", "twisted"]
-)
 _CLASH = re.compile(r"flows (\d+) and (\d+) of (?:the owner|a handler at depth (\d+)) both use")
+#: The words of a store's veto of a worker's calls, and what to add to them.
+_WORKERS_VETO = "between another's read and its write"
+_WORKERS_ADVICE = (
+    ". A task or job that calls in a loop may be a worker for several others: read the key again "
+    "before each write, or call through `shared()`"
+)
+#: How long a thread has to return. It may have said that it is done just before that.
+_THREAD_GRACE_S = 1.0
+_POLL_S = 0.002
+
+
+@dataclass
+class Helper:
+    """A runner that works in the transaction, beside its owner or handler."""
+
+    name: str
+    flow: int | None = None
+    path: Path | None = None
+    #: It has made a call or a write, so the transaction must not end before it.
+    has_worked: bool = False
+    has_changed: bool = False
 
 
 class Flows:
-    """The flows of one owner or handler."""
+    """The flows of one owner, handler or voter."""
 
-    __slots__ = ("_depth", "_is_alone", "_jobs", "_names", "_tasks", "root", "sender")
+    __slots__ = ("_depth", "_has_worker", "_helpers", "_names", "root", "sender")
 
-    def __init__(self, handler: tuple[int, int] | None, is_successor: bool = False) -> None:
-        """A handler gives the number of its call, and how many handlers have led to that."""
-        self.sender = Sender(handler, is_successor)
+    def __init__(
+        self, callers: int | None = None, voter: int | None = None, is_successor: bool = False
+    ) -> None:
+        """A handler gives how many handlers have led to it, and a voter what names its server."""
+        self.sender = Sender(callers, voter, is_successor)
         #: What runs the owner or the handler itself. That is flow 0.
         self.root: object = None
-        self._depth = handler[1] + 1 if handler else 0
-        self._is_alone = True
-        self._tasks: weakref.WeakKeyDictionary[asyncio.Task[Any], int] | None = None
-        #: The latest job of each thread or greenlet, and its flow.
-        self._jobs: dict[object, tuple[CodeType | FrameType, int]] = {}
+        self._depth = 0 if callers is None else callers + 1
+        self._helpers: dict[Runner, Helper] = {}
         self._names: dict[int, str] = {}
+        self._has_worker = False
 
     def current(self) -> int:
         """The number of the flow that is running. Any thread may ask."""
-        work = runner()
-        if work is self.root and work is not None:
-            if self._is_alone and has_running_child():
-                self._is_alone = False
-                self.sender.label_first_flow()
-            return 0
-        if isinstance(work, CodeType | FrameType):
-            greenlet = getattr(sys.modules.get("greenlet"), "getcurrent", lambda: None)()
-            worker = threading.get_ident(), id(greenlet)
-            if worker not in self._jobs or self._jobs[worker][0] is not work:
-                code = work.f_code if isinstance(work, FrameType) else work
-                name = f"`{code.co_qualname}` in {threading.current_thread().name}"
-                self._jobs[worker] = work, self._add(name)
-            return self._jobs[worker][1]
-        if work is None:
+        if (work := runner()) is None:
             return self._add("a callback")
-        if self._tasks is None:
-            self._tasks = weakref.WeakKeyDictionary()
-        if work not in self._tasks:
-            function = getattr(work.get_coro(), "__qualname__", "?")
-            self._tasks[work] = self._add(f"`{function}` in {work.get_name()}")
-        return self._tasks[work]
+        if work is self.root:
+            return 0
+        helper = self._helper(work)
+        if helper.flow is None:
+            helper.flow, helper.path = self._add(helper.name), Path()
+        # Each round of a loop may be a job that somebody else has put into a queue.
+        if helper.path and helper.path.has_looped(work):
+            if is_own_thread(work):
+                helper.flow = self._add(f"a later round of the loop of {helper.name}")
+            else:
+                self.sender.suspect_worker(helper.flow)
+                helper.path, self._has_worker = None, True
+        return helper.flow
+
+    def note_work(self, is_change: bool) -> Helper | None:
+        """What is running asks for a call or a write. None stands for the owner or handler."""
+        if (work := runner()) is None or work is self.root:
+            return None
+        helper = self._helper(work)
+        helper.has_worked = True
+        helper.has_changed |= is_change
+        return helper
+
+    def excuse(self) -> None:
+        """What is running says that its work is complete."""
+        if self._helpers and (work := runner()) in self._helpers:
+            self._helpers[work].has_worked = self._helpers[work].has_changed = False
+
+    async def await_threads(self) -> None:
+        for _ in range(int(_THREAD_GRACE_S / _POLL_S) if self._helpers else 0):
+            if all(isinstance(it, asyncio.Task) for it in self._unfinished()):
+                return
+            await asyncio.sleep(_POLL_S)
+
+    def veto_of_running(self) -> Vetoed | None:
+        """The error for a helper that may be between two of its steps."""
+        for work in self._unfinished():
+            return Vetoed(
+                f"{self._helpers[work].name} has worked in the transaction, and is still running: "
+                "wait for each task and thread to end, also after another has failed"
+            )
+        return None
+
+    def veto_of_cancelled(self) -> Vetoed | None:
+        """Once all calls have returned: the error for a task that was stopped after a change."""
+        for work, helper in self._helpers.copy().items():
+            if helper.has_changed and isinstance(work, asyncio.Task) and work.cancelled():
+                return Vetoed(
+                    f"{helper.name} was cancelled after it had changed something, so its work may "
+                    "be half done: let it return"
+                )
+            if not is_running(work):
+                del self._helpers[work]
+        return None
 
     def explain(self, abort: Aborted) -> Aborted:
         """Adds the names of its flows to a veto that gives their numbers."""
-        clash = _CLASH.search(str(abort)) if isinstance(abort, Vetoed) else None
-        if not clash or int(clash[3] or 0) != self._depth or ". Flow " in str(abort):
+        text = str(abort) if isinstance(abort, Vetoed) else ""
+        if self._has_worker and _WORKERS_VETO in text and _WORKERS_ADVICE not in text:
+            return Vetoed(text + _WORKERS_ADVICE)
+        clash = _CLASH.search(text)
+        if not clash or int(clash[3] or 0) != self._depth or ". Flow " in text:
             return abort
         own = "the handler itself" if self._depth else "the owner itself"
         one, other = (self._names.get(int(it)) if int(it) else own for it in clash.group(1, 2))
@@ -79,25 +129,16 @@ class Flows:
     def close(self) -> None:
         """Lets go of the frames, which hold their variables."""
         self.root = None
-        self._jobs.clear()
+        self._helpers.clear()
+
+    def _helper(self, work: Runner) -> Helper:
+        return self._helpers.get(work) or self._helpers.setdefault(work, Helper(name_of(work)))
+
+    def _unfinished(self) -> list[Runner]:
+        helpers = self._helpers.copy().items()
+        return [work for work, helper in helpers if helper.has_worked and is_running(work)]
 
     def _add(self, name: str) -> int:
         number = self.sender.add_flow()
         self._names[number] = name
         return number
-
-
-def runner() -> asyncio.Task[Any] | CodeType | FrameType | None:
-    """The task, or the first frame of the thread, job or greenlet. None in a loop's callback."""
-    if asyncio._get_running_loop():
-        return asyncio.current_task()
-    frame = sys._getframe()
-    while (outer := frame.f_back) and _package_of(outer) not in _POOLS:
-        frame = outer
-    # The program itself runs only once, and its frame would keep all its globals alive at exit.
-    is_program = outer is None and frame.f_code.co_name in ("<module>", "_run_module_as_main")
-    return frame.f_code if is_program else frame
-
-
-def _package_of(frame: FrameType) -> str:
-    return str(frame.f_globals.get("__name__")).partition(".")[0]

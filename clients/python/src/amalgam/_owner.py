@@ -409,7 +409,7 @@ class AsyncHost:
             begun = await ask_to_own(link, request)
         if isinstance(begun, local.Finished):
             raise abort_from_wire(begun.abort)
-        flows = Flows(None, is_successor=isinstance(request, local.TakeOver))
+        flows = Flows(is_successor=isinstance(request, local.TakeOver))
         if begun.HasField("timeout_ms"):
             deadline = deadline_after(begun.timeout_ms / 1000)
         tx = AsyncTransaction(self, link, begun, deadline, flows)

@@ -111,10 +111,9 @@ def _tracked(method: F, must_finish: bool) -> F:
     @functools.wraps(method)
     def track(self: Any, /, *args: Any, **kwargs: Any) -> Coroutine[Any, Any, Any]:
         # It belongs to the flow that creates it, although `gather` runs it in a task of its own.
-        handle = self._in_flow()
-        operation = method(handle, *args, **kwargs)
-        if is_call:
-            handle._flows.sender.create(handle._flow or 0)
+        operation = method(self._for_call() if is_call else self._in_flow(), *args, **kwargs)
+        if must_finish and not is_call:
+            self._flows.note_work(is_change=True)
         self._operations.add(operation, must_finish)
         return operation
 

@@ -197,6 +197,7 @@ class _Visit:
             return
         if head["status"] < 400:
             block.ensure_success()
+        call._flows.excuse()
         # A gateway may pass on the headers of another response, with that one's receipt.
         others = [it for it in head.get("headers", ()) if it[0].lower() not in self._ours]
         others += self._missing_length(head)

@@ -9,6 +9,7 @@ mod faults;
 #[path = "../sdk/fleet.rs"]
 #[expect(dead_code, reason = "the SDK's tests use the rest")]
 mod fleet;
+mod flows;
 mod loose_ends;
 #[path = "../shared/policy.rs"]
 mod policy;

@@ -108,6 +108,22 @@ async fn one_task_may_write_a_row_twice_after_two_parallel_reads() {
 }
 
 #[tokio::test]
+async fn no_call_overwrites_a_change_that_was_made_in_the_background() {
+    let fleet = Fleet::start(2).await;
+    for reads_again in [false, true] {
+        let mut txn = fleet.begin().await;
+        let background = txn.call(1, "db", bump(0));
+        sql(&txn, 1, &get(0)).await.unwrap();
+        background.await.unwrap();
+        if reads_again {
+            sql(&txn, 1, &get(0)).await.unwrap();
+        }
+        let written = sql(&txn, 1, &SET.replace('$', "1")).await.map_err(|it| it.to_string());
+        assert_eq!(written.is_err_and(|it| it.contains("would overwrite")), !reads_again);
+    }
+}
+
+#[tokio::test]
 async fn futures_whose_reads_of_a_row_overlap_lose_no_update() {
     let (fleet, both_have_read) = (Fleet::start(2).await, tokio::sync::Barrier::new(2));
     let txn = fleet.begin().await;

@@ -50,6 +50,9 @@ async fn recover(Start { log, in_doubt, .. }: Start) -> Result<Meter> {
 }
 
 impl Server for Meter {
+    /// Additions commute, so any flows of one transaction may make them.
+    const KEEPS_FLOWS_APART: bool = true;
+
     async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
         let amount = decode(&request)?;
         let lsn = self.log.write(Some(txn.id()), request)?;

@@ -47,6 +47,49 @@ async fn parallel_calls_take_turns_at_a_lock_and_one_that_comes_back_by_a_token_
     assert_eq!(door.join(&mut txn, outer).await.unwrap(), "3");
 }
 
+/// Takes none of the SDK's locks.
+#[derive(Default)]
+struct Purse(AtomicU64);
+
+impl Server for Purse {
+    async fn handle(&self, mut txn: Caller, request: Bytes) -> Result<Bytes> {
+        if request == "twice" {
+            txn.call(1, "purse", "").await?;
+        }
+        let coins = self.0.load(Relaxed) + 1;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        self.0.store(coins, Relaxed);
+        Ok(coins.to_string().into())
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_takes_no_lock_counts_for_its_whole_server() {
+    let fleet = Fleet::start(&[]).await;
+    let (socket, recover) = (fleet.cluster.socket(1), |_| ready(Ok(Purse::default())));
+    tokio::spawn(amalgam::server::serve(socket, "purse", Style::TwoPhase, recover));
+    fleet.wait_for_server(1, "purse").await;
+    let mut txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
+    tokio::try_join!(txn.call(1, "purse", ""), txn.call(1, "purse", "")).unwrap();
+    assert_eq!(txn.call(1, "purse", "twice").await.unwrap(), "4");
+    let veto = txn.clone().call(1, "purse", "").await.unwrap_err().to_string();
+    assert!(veto.contains("the whole server") && veto.contains("KEEPS_FLOWS_APART"), "{veto}");
+}
+
+#[tokio::test]
+async fn a_call_that_is_dropped_while_it_waits_for_its_turn_is_still_made() {
+    let fleet = fleet_with_a_cell().await;
+    let work = async |mut txn: Caller| {
+        // These clash, so the retry makes its calls one by one.
+        tokio::try_join!(txn.call(1, "up", ""), txn.call(1, "up", ""))?;
+        let (first, mut second) = (txn.call(2, "cell", ""), Box::pin(txn.call(2, "cell", "7")));
+        let give_up = async move { assert!(futures::poll!(&mut second).is_pending()) };
+        tokio::join!(biased; first, give_up).0
+    };
+    fleet.hosts[0].with_timeout(LIMIT).transact(work).await.unwrap();
+    assert_eq!(fleet.call(2, "cell", "").await, "7");
+}
+
 /// The store `cell` gets or sets a number. The store `up` counts that up by two calls, and the first two of its
 /// handlers have both read before either writes.
 async fn fleet_with_a_cell() -> Fleet {

@@ -4,11 +4,12 @@ use std::{fmt::Display, sync::Arc};
 
 use amalgam_wire::{
     Abort, HostId, Reason, UNNAMED_TASK,
-    flows::{CALLERS_MAX, Label, TASKS_MAX, handler_number},
+    flows::{CALLERS_MAX, Label, TASKS_MAX, VOTER_FLOW, handler_number},
     local::Invoke,
 };
 use rustc_hash::FxHashMap;
 
+use super::history::Head;
 use crate::locks::Mode;
 
 /// Begins the detail of a veto of calls that may pass if they are made one after the other. Python knows it too.
@@ -58,7 +59,11 @@ pub enum Clash {
 enum Relation {
     /// Whatever would clash with the earlier one from now on clashes with this one too.
     Follows,
-    /// They are parallel calls to this server, or a handler and a call from within it.
+    /// The same, but its call was created before the earlier one's had returned, or may have been.
+    FollowsByChance,
+    /// They are by parallel calls to this server.
+    Parallel,
+    /// They are by a handler, and by a call from within it.
     Beside,
     Clashes(Clash),
 }
@@ -78,6 +83,8 @@ pub struct Rule {
     now: u64,
     /// When each handler, and each task of 0.3.0, was first seen, and in which call.
     first_seen: FxHashMap<u64, (u64, u64)>,
+    /// Until it may have rivals: the call of each of the owner's batches.
+    batches: FxHashMap<u32, u64>,
     may_have_rivals: bool,
 }
 
@@ -110,6 +117,25 @@ impl Origin {
 
     fn labels(&self) -> impl DoubleEndedIterator<Item = Label> {
         self.tasks().iter().copied().filter_map(Label::decode)
+    }
+
+    /// The label of its batch at this depth, and then those of its [history](super::history).
+    fn batch_labels(&self, depth: usize) -> impl Iterator<Item = Label> {
+        self.labels().filter(move |it| it.is_batch && usize::from(it.depth) == depth)
+    }
+
+    fn head(&self, depth: usize) -> Head {
+        let mut labels = self.batch_labels(depth);
+        let place = labels.next().map_or(0, |it| it.place.into());
+        Head::read(labels).map_or(Head { place, is_late: false }, |it| it.0)
+    }
+
+    /// Whether another call of its batch at this depth had returned when its own was sent.
+    fn was_sent_after(&self, other: &Self, depth: usize) -> bool {
+        Head::read(self.batch_labels(depth).skip(1)).is_some_and(|(_, mut returned)| {
+            let place = other.head(depth).place;
+            returned.any(|it| it.contains(&place))
+        })
     }
 
     /// Its handlers, and the tasks that a caller without labels has named.
@@ -161,6 +187,9 @@ impl User {
             if origins.iter().any(|it| it.is_cut_at(depth)) {
                 return Relation::Clashes(Clash::TooDeep);
             }
+            if (ours.flow >= VOTER_FLOW) != (theirs.flow >= VOTER_FLOW) {
+                return Relation::Follows;
+            }
             if ours.flow != theirs.flow {
                 return Relation::Clashes(Clash::Flows(depth, [theirs.flow, ours.flow]));
             }
@@ -170,8 +199,13 @@ impl User {
             return match (ours.callee, theirs.callee) {
                 (None, _) => Relation::Beside,
                 (_, None) => Relation::Follows,
-                _ if !is_one_batch => Relation::Follows,
-                _ if are_calls_to_here => Relation::Beside,
+                _ if !is_one_batch || self.origin.was_sent_after(&earlier.origin, depth) => {
+                    match self.origin.head(depth).is_late {
+                        true => Relation::FollowsByChance,
+                        false => Relation::Follows,
+                    }
+                }
+                _ if are_calls_to_here => Relation::Parallel,
                 _ => Relation::Clashes(Clash::Batch(depth, ours.flow)),
             };
         }
@@ -191,17 +225,52 @@ impl Use {
     pub fn is_like(&self, other: &Self) -> bool {
         self.mode == other.mode && self.user == other.user
     }
+
+    pub(super) fn mode(&self) -> Mode {
+        self.mode
+    }
+
+    /// What stands for the call in which it was made.
+    pub(super) fn call(&self) -> u64 {
+        self.user.origin.own
+    }
+
+    /// Whether its call was created once that of the earlier use had returned, and so may rest on its reply.
+    pub(super) fn may_rest_on(&self, earlier: &Self) -> bool {
+        self.call() != earlier.call()
+            && matches!(self.user.relation_to(&earlier.user), Relation::Follows)
+    }
+
+    /// Whether its call might just as well have come before that of the earlier use.
+    pub(super) fn has_raced_with(&self, earlier: &Self) -> bool {
+        let relation = self.user.relation_to(&earlier.user);
+        matches!(relation, Relation::Parallel | Relation::FollowsByChance)
+    }
 }
 
 impl Rule {
     /// Dates a use that is made now. [`Mode::Shared`] stands for a read.
     pub fn begin(&mut self, user: &User, mode: Mode) -> Use {
         self.now += 1;
-        self.may_have_rivals |= user.flow != 0 || user.origin.numbers.is_some();
+        self.may_have_rivals =
+            self.may_have_rivals || user.flow != 0 || !self.is_lone(&user.origin);
         for part in user.origin.parts() {
             self.first_seen.entry(part).or_insert((self.now, user.origin.own));
         }
         Use { user: user.clone(), mode, at: self.now }
+    }
+
+    /// Whether it is a call by the owner's first flow, and the only one of its batch so far.
+    fn is_lone(&mut self, origin: &Origin) -> bool {
+        match (origin.handlers, origin.tasks()) {
+            (0, []) => true,
+            (0, &[task]) => Label::decode(task).is_some_and(|it| {
+                it.is_batch
+                    && it.number != 0
+                    && *self.batches.entry(it.number).or_insert(origin.own) == origin.own
+            }),
+            _ => false,
+        }
     }
 
     /// Whether all uses so far were by the owner's own calls, one at a time, so that none can clash.
@@ -221,7 +290,10 @@ impl Rule {
     /// Whether an earlier use of the same data need not be kept beside this one.
     pub fn replaces(&self, later: &Use, earlier: &Use) -> bool {
         later.mode.covers(earlier.mode)
-            && matches!(self.relation(later, earlier), Relation::Follows)
+            && matches!(
+                self.relation(later, earlier),
+                Relation::Follows | Relation::FollowsByChance
+            )
     }
 
     /// A caller on 0.3.0's SDK, or on none, sends no labels. Its parts are known to be parallel once they interleave.
@@ -246,11 +318,16 @@ impl Clash {
     /// The veto of a transaction whose flows have met at `what`.
     pub fn veto(self, what: impl Display) -> Abort {
         let caller = |depth| match depth {
+            0 if matches!(self, Self::Batch(_, VOTER_FLOW..)) => "a voter".to_owned(),
             0 => "the owner".to_owned(),
             _ => format!("a handler at depth {depth}"),
         };
         let one_by_one = "make such calls one after the other";
         let detail = match self {
+            Self::Flows(0, [one, _]) if one >= VOTER_FLOW => format!(
+                "two voters, or two flows of one, both use {what}, and one changes it: only add to it, \
+                 or do these steps in the servers' handlers"
+            ),
             Self::Flows(depth, [one, other]) => format!(
                 "flows {one} and {other} of {} both use {what}, and one changes it: do these steps \
                  in one flow, only add to it, or give both one `shared()` handle and order them yourself",

@@ -17,6 +17,8 @@ struct Party {
     call: Option<u64>,
     callers: Vec<u64>,
     tasks: Vec<u64>,
+    /// Of its call, in its caller's batch.
+    place: u32,
 }
 
 #[derive(Default)]
@@ -28,7 +30,7 @@ struct World {
 impl Party {
     fn new(mut sender: Sender, call: Option<u64>, callers: Vec<u64>, tasks: Vec<u64>) -> Self {
         (0..3).for_each(|_| _ = sender.add_flow());
-        Self { sender, call, callers, tasks }
+        Self { sender, call, callers, tasks, place: 0 }
     }
 
     fn owner() -> Self {
@@ -41,29 +43,44 @@ impl Party {
 }
 
 impl World {
-    /// Sends a call as daemons would pass it on, and returns its handler.
+    /// Creates a call, and sends it at once.
     fn send(&mut self, from: &mut Party, flow: u32) -> Party {
+        let created_at = from.sender.create(flow);
+        self.send_created(from, flow, created_at)
+    }
+
+    /// Sends a call as daemons would pass it on, and returns its handler.
+    fn send_created(&mut self, from: &mut Party, flow: u32, created_at: u32) -> Party {
         self.calls += 1;
         let own = from.call.map(|it| handler_number(0, it));
         let callers = Vec::from_iter(from.callers.iter().copied().chain(own).take(CALLERS_MAX));
-        let tasks = from.tasks.iter().copied().chain(from.sender.send(flow, false));
-        let sender = Sender::for_handler(self.calls, callers.len());
-        Party::new(sender, Some(self.calls), callers, tasks.take(TASKS_MAX).collect())
+        let (labels, place) = from.sender.send(flow, created_at);
+        let tasks = from.tasks.iter().copied().chain(labels).take(TASKS_MAX).collect();
+        let sender = Sender::for_handler(callers.len());
+        Party { place, ..Party::new(sender, Some(self.calls), callers, tasks) }
     }
 
-    /// A call that overlaps with none.
+    /// A call that returns before the next is made.
     fn call(&mut self, from: &mut Party, flow: u32) -> Party {
-        from.sender.create(flow);
         let handler = self.send(from, flow);
-        from.sender.end(flow);
+        from.sender.end(flow, handler.place);
         handler
     }
 
     fn fan_out(&mut self, from: &mut Party) -> [Party; 2] {
-        (0..2).for_each(|_| from.sender.create(0));
-        let handlers = [(); 2].map(|()| self.send(from, 0));
-        (0..2).for_each(|_| from.sender.end(0));
+        let handlers =
+            [(); 2].map(|()| from.sender.create(0)).map(|at| self.send_created(from, 0, at));
+        handlers.iter().for_each(|it| from.sender.end(0, it.place));
         handlers
+    }
+
+    fn overwrite(&mut self, handler: &Party) -> Result<(), String> {
+        let checked = self.rule.check_overwrite(&handler.user(0), &Bytes::from("tea"));
+        checked.map_err(|it| it.detail).and_then(|()| self.touch(handler, 0, Exclusive))
+    }
+
+    fn count_up(&mut self, handler: &Party) -> Result<(), String> {
+        self.touch(handler, 0, Shared).and_then(|()| self.overwrite(handler))
     }
 
     /// The handler at the end of a chain of so many calls.
@@ -78,11 +95,11 @@ impl World {
 }
 
 #[test]
-fn one_flow_that_calls_in_turn_has_no_labels_and_may_do_anything_at_any_depth() {
+fn one_flow_that_calls_in_turn_may_do_anything_at_any_depth() {
     let (mut world, mut owner) = (World::default(), Party::owner());
     for (hops, mode) in [1, 3, 40, 1, 16, 17, 2].into_iter().zip([Shared, Exclusive].repeat(4)) {
         let handler = world.descend(&mut owner, hops);
-        assert_eq!(handler.tasks, []);
+        assert_eq!(handler.tasks.len(), usize::from(world.calls > 1));
         assert_eq!(world.touch(&handler, 0, mode), Ok(()));
     }
 }
@@ -123,7 +140,7 @@ fn the_handlers_of_one_batch_are_flows_but_those_before_and_after_it_are_not() {
         assert!(world.touch(&second, 0, Shared).unwrap_err().starts_with(RACE));
     }
     let after = world.descend(&mut owner, 2);
-    assert_eq!((world.touch(&after, 0, Exclusive), after.tasks), (Ok(()), vec![]));
+    assert_eq!(world.touch(&after, 0, Exclusive), Ok(()));
 }
 
 #[test]
@@ -133,14 +150,12 @@ fn a_call_that_joins_one_without_a_label_is_of_its_batch() {
     let (first, second) = (world.call(&mut one, 0), world.call(&mut other, 0));
     world.touch(&second, 0, Exclusive).unwrap();
     assert!(world.touch(&first, 0, Shared).is_err());
-    (0..2).for_each(|_| owner.sender.end(0));
+    (0..2).for_each(|place| owner.sender.end(0, place));
     let after = world.descend(&mut owner, 2);
     assert_eq!(world.touch(&after, 0, Exclusive), Ok(()));
 }
 
-// Known issue: journal/bugs/late-joining-call-clashes-with-an-earlier-one.md
 #[test]
-#[should_panic(expected = "they ran in turn")]
 fn a_call_that_joins_another_follows_one_that_had_returned_before_both() {
     let (mut world, mut owner) = (World::default(), Party::owner());
     let before = world.descend(&mut owner, 2);
@@ -148,6 +163,73 @@ fn a_call_that_joins_another_follows_one_that_had_returned_before_both() {
     let (_, mut joiner) = (world.send(&mut owner, 0), world.send(&mut owner, 0));
     let reader = world.call(&mut joiner, 0);
     assert_eq!(world.touch(&reader, 0, Shared), Ok(()), "they ran in turn");
+}
+
+#[test]
+fn any_number_of_calls_in_turn_pass_beside_a_slow_one_which_still_clashes() {
+    let (mut world, mut owner) = (World::default(), Party::owner());
+    let mut slow = world.send(&mut owner, 0);
+    for _ in 0..1000 {
+        let handler = world.descend(&mut owner, 2);
+        assert_eq!(world.touch(&handler, 0, Exclusive), Ok(()));
+    }
+    let reader = world.call(&mut slow, 0);
+    assert!(world.touch(&reader, 0, Shared).unwrap_err().starts_with(RACE));
+}
+
+#[test]
+fn a_chain_of_second_calls_may_be_of_any_depth() {
+    let (mut world, mut party) = (World::default(), Party::owner());
+    for _ in 0..40 {
+        let first = world.call(&mut party, 0);
+        assert_eq!(world.touch(&first, 0, Exclusive), Ok(()));
+        party = world.call(&mut party, 0);
+    }
+}
+
+#[test]
+fn no_call_overwrites_a_change_that_has_raced_with_its_flows_read() {
+    for how in ["overlap", "is passed", "overlaps the write", "in turn", "reads again", "counts up"]
+    {
+        let (mut world, mut owner) = (World::default(), Party::owner());
+        let early = (how == "is passed").then(|| owner.sender.create(0));
+        let [read, change] = match how {
+            "overlap" | "reads again" | "counts up" => world.fan_out(&mut owner),
+            "overlaps the write" => [world.call(&mut owner, 0), world.send(&mut owner, 0)],
+            _ => {
+                let read = world.call(&mut owner, 0);
+                let at = early.unwrap_or_else(|| owner.sender.create(0));
+                let change = world.send_created(&mut owner, 0, at);
+                owner.sender.end(0, change.place);
+                [read, change]
+            }
+        };
+        world.touch(&read, 0, Shared).unwrap();
+        world.count_up(&change).unwrap();
+        if how == "reads again" {
+            let again = world.call(&mut owner, 0);
+            world.touch(&again, 0, Shared).unwrap();
+        }
+        let write = world.call(&mut owner, 0);
+        let written =
+            if how == "counts up" { world.count_up(&write) } else { world.overwrite(&write) };
+        let is_lost = matches!(how, "overlap" | "is passed" | "overlaps the write");
+        assert_eq!(written.is_err(), is_lost, "{how}: {written:?}");
+    }
+}
+
+#[test]
+fn each_voter_is_a_flow_that_comes_after_those_of_the_owner() {
+    let (mut world, mut owner) = (World::default(), Party::owner());
+    let voter = |server| Party::new(Sender::for_voter(server), None, vec![], vec![]);
+    let handler = world.call(&mut owner, 1);
+    world.touch(&handler, 0, Exclusive).unwrap();
+    for _ in 0..2 {
+        let handler = world.call(&mut voter(1), 0);
+        assert_eq!(world.touch(&handler, 0, Exclusive), Ok(()));
+    }
+    let handler = world.call(&mut voter(2), 0);
+    assert!(world.touch(&handler, 0, Shared).unwrap_err().contains("two voters"));
 }
 
 #[test]
@@ -179,7 +261,7 @@ fn flows_that_are_too_deep_to_tell_apart_clash() {
 fn flows_whose_labels_were_dropped_clash() {
     let (mut world, mut party) = (World::default(), Party::owner());
     while party.tasks.len() < TASKS_MAX {
-        (0..2).for_each(|_| party.sender.create(1));
+        party.sender.create(1);
         world.send(&mut party, 1);
         party = world.send(&mut party, 1);
     }
@@ -190,6 +272,32 @@ fn flows_whose_labels_were_dropped_clash() {
 }
 
 proptest! {
+    /// Each step sends a call, or lets one of those return that are outstanding.
+    #[test]
+    fn the_handlers_of_two_calls_clash_exactly_if_those_have_overlapped(
+        steps in prop::collection::vec(any::<Option<prop::sample::Index>>(), 0..200),
+    ) {
+        let (mut world, mut owner, mut rule) = (World::default(), Party::owner(), Rule::default());
+        let (mut uses, mut outstanding) = (Vec::new(), Vec::<(usize, u32)>::new());
+        for step in steps {
+            if let Some(index) = step.filter(|_| !outstanding.is_empty()) {
+                owner.sender.end(0, outstanding.remove(index.index(outstanding.len())).1);
+                continue;
+            }
+            // A burst, so that many are outstanding.
+            for _ in 0..if outstanding.is_empty() { uses.len() % 30 + 1 } else { 1 } {
+                let mut handler = world.send(&mut owner, 0);
+                let new = rule.begin(&world.call(&mut handler, 0).user(0), Exclusive);
+                for (number, old) in uses.iter().enumerate() {
+                    let overlaps = outstanding.iter().any(|it| it.0 == number);
+                    prop_assert_eq!(rule.clash(&new, old).is_some(), overlaps);
+                }
+                outstanding.push((uses.len(), handler.place));
+                uses.push(new);
+            }
+        }
+    }
+
     /// Each step is a call by a flow of the owner, which goes on by a flow of that handler.
     #[test]
     fn forgetting_replaced_uses_changes_no_verdict(

@@ -217,6 +217,11 @@ impl Link {
         (tag, Asked { link: self.clone(), answer })
     }
 
+    /// Tells it from the other links of this process.
+    pub fn address(&self) -> usize {
+        Arc::as_ptr(&self.0).addr()
+    }
+
     /// Makes the socket take a turn that begins after this.
     pub fn wake(&self) {
         let mut state = self.state();

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, path::Path, sync::Arc, task::Poll};
 
 use amalgam_wire::{
-    Answer, Style, TxnId,
+    Answer, Style, TxnId, Vote,
     local::{Attach, Attached, Bequeath, CutMarked, MarkCut, Notice, Ready, Welcome},
 };
 use bytes::Bytes;
@@ -32,13 +32,12 @@ impl<S: Server> Door<Visit<S>> {
     {
         let recover = &recover;
         let session = |link: Link, mut socket: Socket, welcome: Welcome| async move {
-            let is_stateless = style == Style::Stateless;
-            let (name, style, can_bequeath) = (name.into(), style.into(), Some(S::CAN_BEQUEATH));
+            let (name, can_bequeath) = (name.into(), Some(S::CAN_BEQUEATH));
             let coordinator_log = Some(S::COORDINATOR_LOG);
             let attach = |tag| Attach {
                 tag,
                 name,
-                style,
+                style: style.into(),
                 ends_can_wait: None,
                 can_bequeath,
                 coordinator_log,
@@ -60,7 +59,7 @@ impl<S: Server> Door<Visit<S>> {
                 Start { host: welcome.host, log: log.clone(), in_doubt, waits: waits.clone() };
             let server = Arc::new(socket.run_until(recover(start)).await?);
             link.send(Ready {});
-            run(&server, is_stateless, self.open(&link), log, socket, waits, timer).await
+            run(&server, style, self.open(&link), log, socket, waits, timer).await
         };
         keep_connected(socket.as_ref(), (name, S::WAITS_FOR_NAME), session).await
     }
@@ -77,7 +76,7 @@ impl<S: Server> Door<Visit<S>> {
             let (timer, log) = (Timer::new(), Log::new(link.clone(), &Attached::default(), None));
             let waits = Waits::new(link.clone(), timer.clock());
             let server = Arc::new(start(waits.clone()));
-            run(&server, true, self.open(&link), log, socket, waits, timer).await
+            run(&server, Style::Stateless, self.open(&link), log, socket, waits, timer).await
         };
         keep_connected(socket.as_ref(), ("", false), session).await
     }
@@ -85,14 +84,15 @@ impl<S: Server> Door<Visit<S>> {
 
 async fn run<S: Server>(
     server: &Arc<S>,
-    is_stateless: bool,
+    style: Style,
     visitors: Visitors<Visit<S>>,
     log: Log,
     mut socket: Socket,
     waits: Waits,
     mut timer: Timer,
 ) -> Result<Infallible> {
-    let link = log.link.clone();
+    let (link, is_stateless) = (log.link.clone(), style == Style::Stateless);
+    let is_guarded = style == Style::TwoPhase && !S::KEEPS_FLOWS_APART;
     let mut handlers = Handlers::new(link.clone(), is_stateless);
     let turns = socket.run(|context, notices| {
         for notice in notices.drain(..) {
@@ -114,6 +114,8 @@ async fn run<S: Server>(
                             visitors.admit(tag, visit).right_future()
                         }
                     };
+                    let is_guarded = is_guarded && invoke.is_last != Some(true);
+                    let reply = || waits.guard(is_guarded, &txn, reply());
                     let reply = || escalate(&**server, is_stateless, invoke.txn, reply());
                     let offer = move |answer: &Answer| match answer {
                         Answer::Aborted(_) => Afterword::default(),
@@ -139,14 +141,24 @@ async fn run<S: Server>(
                 }
                 Notice::Prepare(prepare) => {
                     let txn = Caller::for_voter(link.clone(), &prepare);
-                    handlers.vote(txn.clone(), || server.vote(txn.clone()), waits.admit(&txn));
+                    let (id, tables) = (prepare.txn, waits.clone());
+                    let forget_reader = move |vote: &Vote| {
+                        if *vote == Vote::Abort || *vote == Vote::ReadOnly && !prepare.keep_locks()
+                        {
+                            tables.forget(id, None);
+                        }
+                    };
+                    let vote = || server.vote(txn.clone()).inspect(forget_reader);
+                    handlers.vote(txn.clone(), vote, waits.admit(&txn));
                 }
                 Notice::Interrupt(interrupt) => handlers.stop(interrupt.txn),
                 Notice::End(end) => {
                     handlers.stop(end.txn);
+                    waits.forget(end.txn, None);
                     handlers.run(server.end(end.txn, end.committed));
                 }
                 Notice::Bequeath(Bequeath { txn, committed, heir }) => {
+                    waits.forget(txn, Some(heir));
                     handlers.run(server.bequeath(txn, committed, heir));
                 }
                 Notice::CheckpointWanted(_) => handlers.run(checkpoint(&**server)),

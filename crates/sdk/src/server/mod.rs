@@ -82,6 +82,15 @@ pub trait Server: Send + Sync {
     /// handler changes. Turn it on once each of them checks. See `journal/who-may-call.md`.
     const HEEDS_READ_ONLY: bool = false;
 
+    /// Whether a two-phase server's data is safe from a transaction's own parallel calls and [flows](crate::flows),
+    /// which share all of its locks. If not, a call that takes no [`Waits::lock`] counts as a change of the whole
+    /// server: such calls take turns, and a second flow is vetoed.
+    ///
+    /// It lets those calls run side by side, which was not timed. It is off because the SDK cannot see what a
+    /// handler reads or changes. Turn it on if all calls commute, or if the server applies
+    /// [the rule](crate::flows::KeyRule) itself. See `journal/flows.md`.
+    const KEEPS_FLOWS_APART: bool = false;
+
     /// Whether it waits while another process has its name, and then takes over. Say no for a one-off job, which must
     /// fail rather than run whenever the service next stops.
     const WAITS_FOR_NAME: bool = true;

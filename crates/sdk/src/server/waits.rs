@@ -14,7 +14,7 @@ use tokio::{sync::oneshot, time::Instant};
 use crate::{
     Caller, Error, Result,
     caller::call_is_over,
-    flows::KeyRule,
+    flows::{KeyRule, WholeServer},
     link::{Link, lock},
     locks::{
         Acquired, Blockers, CallOrder, LockTable, Mode, OwnWaits, Rank, Reporter, Ticket, Turn,
@@ -40,6 +40,7 @@ struct Tables {
     order: CallOrder,
     /// Which flows have taken those locks.
     flows: FxHashMap<TxnId, KeyRule>,
+    whole: WholeServer,
     /// The calls that wait for a parallel one. Dropping a sender wakes its waiter.
     turns: FxHashMap<(TxnId, u64), Vec<oneshot::Sender<()>>>,
     /// Only a transaction that waits for this server's answer can wait for anything in it.
@@ -158,6 +159,9 @@ impl Waits {
         guards_data: bool,
     ) -> impl Future<Output = Result<()>> + use<> {
         let (waits, txn, key) = (self.clone(), txn.shared(), Bytes::copy_from_slice(key));
+        if let Some(call) = txn.within.filter(|_| guards_data) {
+            lock(&self.tables).whole.leave((txn.id(), call));
+        }
         let queued = self.request(&txn, key.clone());
         async move {
             let locked = async {
@@ -166,7 +170,9 @@ impl Waits {
                         .await
                         .map_err(|_| Error::veto("it let go of its locks"))?;
                 }
-                waits.take_turn(&txn, &key).await?;
+                let ask =
+                    |it: &mut Tables, now, call| it.order.lock(now, call, &key, Mode::Exclusive);
+                waits.take_turn(&txn, ask).await?;
                 if guards_data { waits.note_use(&txn, &key) } else { Ok(()) }
             };
             let locked = locked.await;
@@ -185,19 +191,23 @@ impl Waits {
         Ok(tables.flows.entry(caller.id()).or_default().note(&user, key, Mode::Exclusive)?)
     }
 
-    async fn take_turn(&self, caller: &Caller, key: &Bytes) -> Result<()> {
+    async fn take_turn(
+        &self,
+        caller: &Caller,
+        ask: impl Fn(&mut Tables, Duration, (TxnId, u64)) -> Result<Turn, Abort>,
+    ) -> Result<()> {
         let Some(call) = caller.within.map(|call| (caller.id(), call)) else { return Ok(()) };
         loop {
             let woken = {
-                let Tables { order, turns, .. } = &mut *lock(&self.tables);
+                let tables = &mut *lock(&self.tables);
                 if caller.is_over() {
                     return Err(call_is_over());
                 }
-                if order.lock(self.clock.elapsed(), call, key, Mode::Exclusive)? == Turn::Now {
+                if ask(tables, self.clock.elapsed(), call)? == Turn::Now {
                     return Ok(());
                 }
                 let (waker, woken) = oneshot::channel();
-                turns.entry(call).or_default().push(waker);
+                tables.turns.entry(call).or_default().push(waker);
                 woken
             };
             self.link.wake();
@@ -256,6 +266,34 @@ impl Waits {
         }
     }
 
+    /// With `applies`, the call counts as [a change of the whole server](WholeServer) unless it takes a [`Self::lock`].
+    pub(super) fn guard<F: Future<Output = Result<Bytes>>>(
+        &self,
+        applies: bool,
+        caller: &Caller,
+        handler: F,
+    ) -> impl Future<Output = Result<Bytes>> + use<F> {
+        let guard = caller.within.filter(|_| applies).map(|call| {
+            let (call, origin) = ((caller.id(), call), caller.origin());
+            lock(&self.tables).whole.begin(call, origin, caller.parent_call(), caller.timeout_ms);
+            (self.clone(), caller.clone(), call)
+        });
+        async move {
+            let Some((waits, caller, call)) = guard else { return handler.await };
+            waits.take_turn(&caller, |it, now, call| it.whole.take_turn(now, call)).await?;
+            let reply = handler.await;
+            if matches!(reply, Ok(_) | Err(Error::Rejected(_))) {
+                lock(&waits.tables).whole.note_return(call)?;
+            }
+            reply
+        }
+    }
+
+    /// The transaction is over here, or goes on as its heir.
+    pub(super) fn forget(&self, txn: TxnId, heir: Option<TxnId>) {
+        lock(&self.tables).whole.end(txn, heir);
+    }
+
     /// See [`OwnWaits::suspects`].
     pub fn suspects(&self) -> Vec<TxnId> {
         lock(&self.tables).own.suspects()
@@ -269,15 +307,18 @@ impl Waits {
 
     /// Sends what is due, and says when more will be.
     pub(super) fn flush(&self) -> Option<Duration> {
-        let (now, Tables { own, locks, order, turns, .. }) =
+        let (now, Tables { own, locks, order, whole, turns, .. }) =
             (self.clock.elapsed(), &mut *lock(&self.tables));
-        while let Some(call) = order.poll_woken(now) {
+        while let Some(call) = order.poll_woken(now).or_else(|| whole.poll_woken(now)) {
             turns.remove(&call);
         }
         while let Some(request) = own.poll_detector(now).or_else(|| locks.poll_detector(now)) {
             self.link.send(request);
         }
-        [own.wake_at(), locks.wake_at(), order.wake_at()].into_iter().flatten().min()
+        [own.wake_at(), locks.wake_at(), order.wake_at(), whole.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Tables) -> T) -> T {
@@ -304,6 +345,7 @@ impl Tables {
     fn dismiss(&mut self, txn: TxnId, within: Within) {
         if let Some(call) = within {
             self.order.end(txn, call);
+            self.whole.leave((txn, call));
             self.turns.remove(&(txn, call));
         }
         if let Some(requests) = self.requests.get_mut(&txn) {

@@ -29,7 +29,7 @@ class Call(AsyncCaller):
         timeout_ms: int = 0,
         callers: int = 0,
     ) -> None:
-        flows = Flows(None if within is None else (within, callers))
+        flows = Flows(voter=id(link)) if within is None else Flows(callers)
         super().__init__(link, txn, age, flows=flows, within=within)
         #: Votes are being collected, so readers may have let go, and no new lock may be taken.
         self.is_late = is_late

@@ -113,6 +113,9 @@ class Handlers(abc.ABC):
     def _watch(self, call: Call) -> None:  # noqa: B027
         """Its work is about to start in this task. What outlives it cannot reach a store."""
 
+    def _guard(self, call: Call, number: int, work: Work) -> Awaitable[bytes | str]:
+        return work(call)
+
     def _may_reject(self, call: Call) -> bool:
         return True
 
@@ -195,9 +198,9 @@ class Handlers(abc.ABC):
         while call._threads:
             await asyncio.wait(call._threads)
         call._threads = None
-        call._flows.close()
         if not isinstance(outcome, Aborted | Rejected):
             call._veto_unheard()
+        call._flows.close()
         if isinstance(outcome, Rejected) and (call._has_changed or not self._may_reject(call)):
             # A rejection lets the transaction go on, and half a call must never commit.
             outcome = Vetoed(describe(outcome))
@@ -208,7 +211,7 @@ class Handlers(abc.ABC):
 
     async def _reply(self, call: Call, number: int, work: Work, visitor: _Visitor | None) -> None:
         async def handle() -> bytes:
-            return within_limit(await work(call))
+            return within_limit(await self._guard(call, number, work))
 
         outcome = await self._work(call, handle)
         if visitor and not (call._digest and expects_digest(visitor.token)):

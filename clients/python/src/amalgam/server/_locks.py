@@ -1,9 +1,9 @@
 """Shared and exclusive locks, held until their transaction ends, and shown to the detector."""
 
-from collections.abc import Coroutine
-from typing import Any
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
 
-from .._errors import Aborted, Overload, Unrecoverable, Vetoed
+from .._errors import Aborted, Overload, Rejected, Unrecoverable, Vetoed
 from .._id import TxnId
 from .._link import Link
 from .._native import Hurdle, LockTable
@@ -11,6 +11,8 @@ from .._wire import deadlock_pb2 as deadlock
 from .._wire import local_pb2 as local
 from ._call import Call
 from ._waits import Waits
+
+T = TypeVar("T")
 
 
 class Locks:
@@ -31,10 +33,15 @@ class Locks:
         A second flow that locks the key is vetoed, unless both only share it.
         """
         call = call._in_flow()
+        if exclusive:
+            call._flows.note_work(is_change=True)
 
         async def acquire() -> None:
             # A task can outlive its handler, and a handler can swallow its cancellation.
             call._ensure_open()
+            if call._within is not None:
+                self._table.leave_server(call.id, call._within)
+                self._waits.flush_soon()
             if call.is_late and not self._table.holds(call.id, key, exclusive):
                 raise call._doom(Vetoed("it needed a new lock while votes were collected"))
             try:
@@ -69,10 +76,24 @@ class Locks:
         except Aborted as abort:
             raise call._doom(call._flows.explain(abort)) from None
 
-    def _begin_call(self, call: Call, invoke: local.Invoke) -> None:
+    async def _guard(self, call: Call, number: int, work: Callable[[], Awaitable[T]]) -> T:
+        """Runs a handler that may count as a change of the whole server."""
+        while hurdle := self._table.await_server(call.id, number):
+            await self._waits.wait(call, hurdle)
+        try:
+            reply = await work()
+        except Rejected:
+            self._table.note_return(call.id, number)
+            raise
+        self._table.note_return(call.id, number)
+        return reply
+
+    def _begin_call(self, call: Call, invoke: local.Invoke, is_guarded: bool) -> None:
         parent = invoke.parent if invoke.HasField("parent") else None
         timeout_ms, callers, tasks = invoke.timeout_ms or None, invoke.callers, invoke.tasks
         self._table.begin_call(call.id, invoke.call, parent, timeout_ms, [*callers], [*tasks])
+        if is_guarded:
+            self._table.claim_server(call.id, invoke.call, parent, timeout_ms)
 
     def _end_call(self, call: Call, number: int) -> None:
         self._table.end_call(call.id, number)

@@ -2,43 +2,54 @@
 
 Otherwise it could overwrite what others commit, once the server has undone the transaction and
 freed its locks. Python has no hook for this, so the functions that start such work are wrapped.
-What no handler starts passes untouched, and so does what a library starts for itself, such as a
-pool's worker, which other transactions share. So does a loop that has no end.
+What a handler's own code starts is its transaction's, unless it starts that in an empty
+`contextvars.Context`. What a library starts for itself, such as a pool's worker, passes untouched.
 """
 
 import asyncio
-import ctypes
-import dis
 import functools
 import logging
+import queue
 import sys
 import threading
 import time
-import traceback
 import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from importlib import import_module
-from types import CodeType, FrameType
+from types import FrameType
 from typing import Any
 
+from .._errors import Vetoed
 from .._lineage import parent_of
 from ._call import Call
+from ._queues import Item, Workers
 
 _POLL_S = 0.005
 #: These start work for whoever has called them.
 _AGENTS = {"anyio", "asyncio", "threading", "uvloop"}
 _KEPT_MIN = 32
-#: How long an abort waits for a daemon thread, or for a task behind a shield.
-_DAEMON_WAIT_S = 10.0
+#: How long an abort waits for a task behind a shield, or for an item in a queue.
+_PATIENCE_S = 10.0
+_ADVICE = "start work that is no part of the transaction in an empty `contextvars.Context`"
 
 
 class _Timer:
-    """A callback that an event loop has yet to run. Not every loop's handle is asyncio's."""
+    """A callback that an event loop may have yet to run. Not every loop's handle is asyncio's."""
 
     def __init__(self, handle: asyncio.TimerHandle) -> None:
-        self.cancel = handle.cancel
+        self._handle, self._is_cancelled = handle, False
+
+    def cancel(self) -> None:
+        self._is_cancelled = True
+        self._handle.cancel()
+
+    def done(self) -> bool:
+        return self._is_cancelled or self._handle.cancelled()
+
+    def __repr__(self) -> str:
+        return repr(self._handle)
 
 
 _CANCELLABLE = (asyncio.Task, _Timer, threading.Timer)
@@ -78,24 +89,20 @@ class Offspring:
             if any(getattr(it, "__qualname__", "").startswith("shield.") for it, _ in callbacks):
                 _shielded.add(work)
 
-    async def stop(self) -> list[threading.Thread]:
-        """Cancels timers and tasks, and waits for all. Returns the daemon threads that go on."""
+    async def stop(self) -> None:
+        """Cancels timers and tasks, and waits for all."""
         cancelled: set[Any] = set()
-        limit = time.monotonic() + _DAEMON_WAIT_S
+        limit = time.monotonic() + _PATIENCE_S
         while running := self.running():
             is_late = limit < time.monotonic()
             for work in set(running) - cancelled:
                 if isinstance(work, _CANCELLABLE) and (is_late or not _is_shielded(work)):
-                    _logger.info("an abort cancels %r, which its handler has started", work)
+                    _logger.warning("an abort cancels %r: %s", work, _ADVICE)
                     cancelled.add(work)
                     work.cancel()
-            if is_late and all(getattr(it, "daemon", False) for it in running):
-                _logger.warning("an abort waits no longer for %r", running)
-                for thread in running:
-                    _end_unless_it_loops(thread)
-                return running
+            if is_late and all(isinstance(it, Item) for it in running):
+                return _logger.error("an abort waits no longer for its items in a queue")
             await asyncio.sleep(_POLL_S)
-        return []
 
     def owns(self, frame: FrameType | None, agent: str = "") -> bool:
         """Whether this code is the application's, or works for code that is."""
@@ -123,7 +130,9 @@ def watch(call: Call, offspring: Offspring) -> None:
     _wrap(call._link.loop, "call_later", _note_timer)
     _wrap(asyncio, "shield", _note_shield)
     _wrap(ThreadPoolExecutor, "submit", _note_submission)
-    _wrap(threading.Thread, "start", _note_thread)
+    _wrap_around(threading.Thread, "start", _start_thread)
+    _wrap_around(asyncio.Queue, "put_nowait", _put)
+    _wrap_around(queue.Queue, "put", _put)
     if "anyio" in sys.modules:
         _wrap_anyio()
 
@@ -153,16 +162,24 @@ def _wrap_anyio() -> None:
 
 
 def _wrap(owner: Any, name: str, note: Callable[[Call, Offspring, Any, Any], Any]) -> None:
+    """`note` is given what the function has started for a handler."""
+    _wrap_around(owner, name, lambda call, it, args, start: note(call, it, args, start()))
+
+
+def _wrap_around(
+    owner: Any, name: str, around: Callable[[Call, Offspring, Any, Callable[[], Any]], Any]
+) -> None:
     start = getattr(owner, name)
     if hasattr(start, "_amalgam_watches"):
         return
 
     @functools.wraps(start)
     def watched(*args: Any, **kwargs: Any) -> Any:
-        started = start(*args, **kwargs)
         context = kwargs.get("context") if name.startswith(("create_", "call_")) else None
         found = handler.get() if context is None else context.get(handler)
-        return note(found[0], found[1], args, started) if found and found[1].is_open else started
+        if found and found[1].is_open:
+            return around(found[0], found[1], args, functools.partial(start, *args, **kwargs))
+        return start(*args, **kwargs)
 
     vars(watched)["_amalgam_watches"] = True
     setattr(owner, name, watched)
@@ -180,37 +197,19 @@ def _note_job(call: Call, offspring: Offspring, _: Any, job: asyncio.Future[Any]
 
 def _note_task(_: Call, offspring: Offspring, __: Any, task: asyncio.Task[Any]) -> Any:
     code = getattr(task.get_coro(), "cr_frame", None)
-    if code and _is_endless(code.f_code):
-        return task
     if offspring.owns(sys._getframe()) or offspring.owns(code):
         offspring.add(task, task.done)
     return task
 
 
 def _note_timer(call: Call, offspring: Offspring, args: Any, handle: Any) -> Any:
-    """Others may depend on a timer, as on one that gives a permit back. So a near one is awaited.
-
-    A far one is cancelled, unless it only calls asyncio, or sets itself again.
-    """
-    starter, loop = sys._getframe(2), call._link.loop
+    """One that only calls asyncio is left alone, and so is one that asyncio sets for itself."""
+    starter = sys._getframe(3)
     module = str(getattr(args[1], "__module__", "")) if args[1:] else ""
-    is_asyncios = "asyncio" in module
     is_posted = starter.f_globals.get("__name__") == "asyncio.events"
     is_own = is_posted or (not _is_agent(starter) and offspring.owns(starter))
-    if is_asyncios or not is_own or _is_background(call, offspring):
-        return handle
-    code = getattr(args[1], "__code__", None) if args[1:] else None
-    repeats = code and {"call_at", "call_later"} & set(code.co_names)
-    # For a time that has come, uvloop returns the handle of `call_soon`.
-    when = handle.when() if hasattr(handle, "when") else loop.time()
-    is_near = when < loop.time() + _DAEMON_WAIT_S
-    if repeats and (not is_near or starter.f_code is code):
-        return handle
-    timer, has_run = _Timer(handle), asyncio.Event()
-    offspring.add(timer, lambda: handle.cancelled() or has_run.is_set())
-    if is_near:
-        _shielded.add(timer)
-        loop.call_at(when + _POLL_S, has_run.set)
+    if is_own and "asyncio" not in module and not _is_background(call, offspring):
+        offspring.add(timer := _Timer(handle), timer.done)
     return handle
 
 
@@ -220,12 +219,30 @@ def _note_submission(call: Call, offspring: Offspring, _: Any, job: Any) -> Any:
     return job
 
 
-def _note_thread(_: Call, offspring: Offspring, args: Any, __: Any) -> None:
+def _start_thread(call: Call, offspring: Offspring, args: Any, start: Callable[[], None]) -> None:
+    """An abort must wait for a thread, since nothing can stop one. A daemon may never end."""
     target = getattr(thread := args[0], "_target", None) or thread.run
     is_agents = str(getattr(target, "__module__", "")).startswith(("anyio.", "asyncio.unix_events"))
-    is_endless = hasattr(target, "__code__") and _is_endless(target.__code__)
-    if offspring.owns(sys._getframe()) and not is_agents and not is_endless:
-        offspring.add(thread, lambda: not thread.is_alive())
+    if is_agents or not offspring.owns(sys._getframe()):
+        return start()
+    if thread.daemon and not isinstance(thread, threading.Timer):
+        if _is_background(call, offspring):
+            return start()
+        why = f"a handler starts a daemon thread, which may outlive an abort: {_ADVICE}"
+        raise call._doom(Vetoed(f"{why}, or else pass `daemon=False`"))
+    start()
+    offspring.add(thread, lambda: not thread.is_alive())
+
+
+def _put(call: Call, offspring: Offspring, args: Any, put: Callable[[], None]) -> None:
+    if (
+        len(args) < 2
+        or _is_background(call, offspring)
+        or not offspring.owns(sys._getframe(), "queue")
+    ):
+        return put()
+    item = Workers.of(args[0], lambda: handler.get() is not None).put(args[1], put)
+    offspring.add(item, item.is_done)
 
 
 def _note_shield(_: Call, __: Offspring, args: Any, shield: Any) -> Any:
@@ -247,23 +264,6 @@ def _is_shielded(work: Any) -> bool:
             return True
         work = parent_of(work)
     return work in _shielded
-
-
-def _end_unless_it_loops(thread: threading.Thread) -> None:
-    """It gets `SystemExit` before its next line. One that loops may serve the whole process."""
-    top = sys._current_frames().get(thread.ident or 0)
-    frames = [it for it, _ in traceback.walk_stack(top)] if top else []
-    codes = [it.f_code for it in frames if _package_of(it) != "threading"]
-    names = {it.opname for code in codes for it in dis.get_instructions(code)}
-    if top and not any("JUMP_BACKWARD" in it and "NO_INTERRUPT" not in it for it in names):
-        ident = ctypes.c_ulong(thread.ident or 0)
-        ctypes.pythonapi.PyThreadState_SetAsyncExc(ident, ctypes.py_object(SystemExit))
-
-
-@functools.lru_cache(1024)
-def _is_endless(code: CodeType) -> bool:
-    names = {it.opname for it in dis.get_instructions(code)}
-    return "JUMP_BACKWARD" in names and not names & {"RETURN_VALUE", "RETURN_CONST"}
 
 
 def _package_of(frame: FrameType) -> str:

@@ -54,6 +54,13 @@ class Start:
 class Server(abc.ABC):
     """Its methods run on the event loop that runs `serve`. Its `Style` says which are used."""
 
+    # It lets such calls run side by side, which was not timed. It is off because the package cannot
+    # see what a handler reads or changes. Turn it on if all calls commute. See journal/flows.md.
+    #: Whether a two-phase server's data is safe from a transaction's own parallel calls and flows.
+    #: If not, a call that takes none of `Start.locks` counts as a change of the whole server: such
+    #: calls take turns, and a second flow is vetoed.
+    keeps_flows_apart = False
+
     @abc.abstractmethod
     async def handle(self, call: Call, request: bytes) -> bytes | str:
         """Answers a call. It is cancelled if its transaction aborts.

@@ -3,21 +3,18 @@
 import asyncio
 import inspect
 import logging
+from collections.abc import Awaitable
 from typing import Any
 
 from .._built_in import unescape
 from .._callbacks import awaited, finished
-from .._errors import (
-    Aborted,
-    Disconnected,
-    Rejected,
-)
+from .._errors import Aborted, Rejected
 from .._id import TxnId, id_from_wire, id_to_wire
 from .._link import Link
 from .._wire import deadlock_pb2, txn_pb2
 from .._wire import local_pb2 as local
 from ._call import Call
-from ._handlers import Handlers, result_of
+from ._handlers import Handlers, Work, result_of
 from ._locks import Locks
 from ._offspring import Offspring, watch
 from ._server import Server, Style, Vote
@@ -37,7 +34,7 @@ class Session(Handlers):
         self._locks, self.server = locks, server
         self._is_stateless = style is Style.STATELESS
         self._is_immediate = style is Style.IMMEDIATE
-        self._is_two_phase = style is Style.TWO_PHASE
+        self._is_guarded = style is Style.TWO_PHASE and not server.keeps_flows_apart
         self._offspring: dict[TxnId, Offspring] = {}
         #: The calls that are voters. The daemon asks again only after a ballot.
         self._voters: dict[TxnId, Call] = {}
@@ -62,11 +59,16 @@ class Session(Handlers):
             package = type(self.server).__module__.partition(".")[0]
             watch(call, self._offspring.setdefault(call.id, Offspring(package)))
 
+    def _guard(self, call: Call, number: int, work: Work) -> Awaitable[bytes | str]:
+        if self._is_guarded:
+            return self._locks._guard(call, number, lambda: work(call))
+        return work(call)
+
     def _take(self, notice: Any) -> None:
         match notice:
             case local.Invoke():
                 call = self._call_of(notice)
-                self._locks._begin_call(call, notice)
+                self._locks._begin_call(call, notice, self._is_guarded)
                 if voter := self._voters.get(call.id):
                     voter._is_overtaken = True
                 if notice.HasField("tag"):
@@ -136,11 +138,7 @@ class Session(Handlers):
         """The handlers go first, since they cancel and await tasks of their own."""
         if handlers:
             await asyncio.wait(handlers)
-        if await offspring.stop() and self._is_two_phase and not self.has_voted_volatile():
-            # Those threads keep the old server, and nothing that is committed is lost with that.
-            why = f'the server "{self._link.server_name}" starts over: a thread outlives its abort'
-            _logger.warning(why)
-            self._link.close(Disconnected(why))
+        await offspring.stop()
 
     async def _end_after(self, stopped: list[asyncio.Future[Any]], txn: TxnId) -> None:
         """A cancellation takes some turns to reach a handler's own tasks, which go on meanwhile.

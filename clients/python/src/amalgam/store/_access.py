@@ -22,6 +22,7 @@ class Access:
         #: For calls to other servers, and the transaction's `id`.
         self.tx = call
         self._store, self._waits, self._operations = store, waits, call._operations
+        self._flows = call._flows
 
     def shared(self) -> "Access":
         """A view whose users all count as the flow that asks for it. See `AsyncCaller.shared`."""

@@ -156,6 +156,10 @@ impl Attempt<'_> {
     pub(super) fn note_change(&mut self, key: &Bytes, overwrites: bool) -> Result<(), Stop> {
         self.has_changed = true;
         let part = self.machine.part(self.txn);
+        if overwrites {
+            let user = part.user(self.call, self.flow);
+            part.flows.check_overwrite(&user, key).map_err(|it| part.refuse(it))?;
+        }
         part.overlaps.changes += 1;
         let change = part.overlaps.changed.entry(key.clone()).or_default();
         let others_at = if change.by == self.call { change.others_at } else { change.at };
