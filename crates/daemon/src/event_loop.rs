@@ -4,7 +4,6 @@
 
 use std::{
     collections::VecDeque,
-    fs::File,
     io, thread,
     time::{Duration, Instant},
 };
@@ -16,11 +15,6 @@ use amalgam_core::{
 use amalgam_wire::fleet::State;
 use anyhow::{Context, Result, ensure};
 use mio::{Events, event::Event};
-use nix::{
-    fcntl::{FcntlArg, fcntl},
-    sys::resource::{Resource, getrlimit, setrlimit},
-    unistd::close,
-};
 
 use crate::{
     Files, HostConfig, Tap, certificate,
@@ -28,6 +22,7 @@ use crate::{
     disk::{self, Disk, wreck::Wreck},
     links::Links,
     machine::Machine,
+    open_files,
     poller::{Source, Turn},
     privacy,
     sessions::{Sessions, claim_socket},
@@ -47,7 +42,6 @@ const DIAL_TIME_UPGRADING: Duration = Duration::from_secs(1);
 const REST_TIME_MAX: Duration = Duration::from_secs(2);
 /// So many outputs may wait for the file `machine`.
 const HELD_MAX: usize = 1 << 16;
-const FILES_EXPECTED: u64 = 4096;
 const REMOVED: &str = "this host has been removed from the cluster, and stops";
 
 /// In the error of a daemon whose host runs on another machine now. It should not be started again.
@@ -91,7 +85,7 @@ fn serve<S: Storage + Clone + Send + 'static>(
     let lock = disk::lock(&config.log)?;
     let _socket_lock = claim_socket(&config)?;
     files.outwait_last_run().with_context(|| format!("cannot read {log}"))?;
-    let files_max = make_room_for_files(&lock)?;
+    open_files::claim(config.cluster.hosts.len(), &lock)?;
 
     let format = format_of(&mut files)?;
     if let Some(mut fleet) = SmallFleet::of(&mut config)? {
@@ -109,7 +103,7 @@ fn serve<S: Storage + Clone + Send + 'static>(
     }
 
     let (storage, bare) = open(files);
-    let mut daemon = Daemon::start(config, storage, bare, tap, files_max, turn, stop)?;
+    let mut daemon = Daemon::start(config, storage, bare, tap, turn, stop)?;
     let mut events = Events::with_capacity(1024);
     let mut supervisor = Supervisor::start()?;
     loop {
@@ -124,15 +118,6 @@ fn serve<S: Storage + Clone + Send + 'static>(
         daemon.wreck.watch(daemon.turn.now, &mut daemon.host);
         daemon.wait(&mut events)?;
     }
-}
-
-/// Lifts the limit on open files, and grows the kernel's table of them now. Once there are threads,
-/// each doubling of that table stalls the caller for tens of milliseconds. Returns the limit.
-fn make_room_for_files(any: &File) -> nix::Result<u64> {
-    let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, limit, limit)?;
-    close(fcntl(any, FcntlArg::F_DUPFD_CLOEXEC(limit.min(FILES_EXPECTED) as i32 - 1))?)?;
-    Ok(limit)
 }
 
 struct Daemon {
@@ -158,7 +143,6 @@ impl Daemon {
         mut storage: impl Storage + Clone + Send + 'static,
         bare: Option<Files>,
         tap: Box<dyn Tap>,
-        files_max: u64,
         turn: Turn,
         mut stop: Stop,
     ) -> Result<Self> {
@@ -178,7 +162,7 @@ impl Daemon {
         host.allow_callers(config.access.callers());
         let machine = Machine::recall(&config, &mut host)?;
         let links = Links::listen(&config, dial_time, tap, &turn.poller)?;
-        let sessions = Sessions::listen(&config, transactions_max, files_max, &turn.poller)
+        let sessions = Sessions::listen(&config, transactions_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;
         let disk = Disk::start(storage, bare, &turn.poller)?;
         if let Some(address) = config.metrics {

@@ -21,6 +21,7 @@ mod guard;
 mod kinship;
 mod links;
 pub mod machine;
+mod open_files;
 mod overlay;
 mod poller;
 mod privacy;

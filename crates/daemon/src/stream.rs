@@ -16,7 +16,10 @@ use nix::{
 };
 use socket2::{SockAddr, Socket, Type};
 
-use crate::poller::{Poller, Source};
+use crate::{
+    open_files::check_room_for_socket,
+    poller::{Poller, Source},
+};
 
 /// Keeps a crowd of newcomers from holding up a turn.
 const ACCEPTS_PER_TURN: usize = 16;
@@ -59,7 +62,8 @@ impl Listener {
     pub fn accept(&mut self, now: Time, poller: &Poller) -> io::Result<Vec<Socket>> {
         let mut accepted = Vec::new();
         while accepted.len() < ACCEPTS_PER_TURN {
-            match self.socket.accept4(nix::libc::SOCK_NONBLOCK | nix::libc::SOCK_CLOEXEC) {
+            let flags = nix::libc::SOCK_NONBLOCK | nix::libc::SOCK_CLOEXEC;
+            match check_room_for_socket(&self.socket).and_then(|()| self.socket.accept4(flags)) {
                 Ok((socket, _)) => accepted.push(socket),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(accepted),
                 Err(error) => {

@@ -76,6 +76,36 @@ fn a_flood_of_connections_leaves_the_log_some_open_files() {
 }
 
 #[test]
+fn idle_connections_to_the_peers_port_leave_the_log_some_open_files() {
+    let cluster = Fixture::start(1, |spec| spec.service("files", ["freight", "files"]));
+    let _killed = cluster.apply(Fault::KillManager, &[0]).unwrap();
+    fs::File::open(cluster.layout().log(0)).unwrap().lock().unwrap();
+    let limited = |files: u32| {
+        let mut daemon = Command::new("sh");
+        daemon.args(["-c", &format!(r#"ulimit -n {files} && exec "$0" daemon "$1""#), BINARY]);
+        daemon.arg(cluster.layout().config(0));
+        daemon
+    };
+    let refusal = limited(64).output().unwrap();
+    assert!(!refusal.status.success());
+    assert_says(String::from_utf8_lossy(&refusal.stderr), "LimitNOFILE");
+
+    let _daemon = Process(limited(128).spawn().unwrap());
+    let append = format!("append papers {}", "x".repeat(256 << 10));
+    let mut txn = eventually(|| {
+        let mut txn = cluster.begin(0)?;
+        txn.call(0, "files", &append).map(|_| txn)
+    });
+    let map = Cluster::load(&cluster.layout().cluster_file()).unwrap();
+    let port = map.hosts[0].address.look_up().unwrap()[0];
+    let _flood = Vec::from_iter((0..200).map(|_| TcpStream::connect(port).unwrap()));
+    for _ in 0..48 {
+        txn.call(0, "files", &append).unwrap();
+    }
+    txn.commit().unwrap();
+}
+
+#[test]
 fn a_call_to_an_unknown_service_is_rejected_and_the_transaction_goes_on() {
     let cluster = Fixture::plain(2);
     let mut txn = cluster.begin(0).unwrap();

@@ -1,7 +1,6 @@
 //! The log's storage, as files in a directory.
 
 use std::{
-    collections::hash_map::Entry,
     fs::{self, DirBuilder, File},
     io::{self, ErrorKind, Write},
     os::fd::AsRawFd,
@@ -12,10 +11,16 @@ use std::{
 };
 
 use amalgam_core::log::{ERASE_MARKER, Storage};
-use nix::{errno::Errno, libc, sys::statvfs::statvfs};
+use nix::{
+    errno::Errno,
+    fcntl::{PosixFadviseAdvice::POSIX_FADV_RANDOM, posix_fadvise},
+    libc,
+    sys::statvfs::statvfs,
+};
 use rustc_hash::FxHashMap;
 
 use super::wreck;
+use crate::open_files::outwait_shortage;
 
 /// A file gets its real name only once it is written in full.
 const UNFINISHED: &str = "unfinished";
@@ -56,13 +61,15 @@ impl Files {
     }
 
     fn handle(&self, file: u64) -> io::Result<Arc<File>> {
-        Ok(match self.handles().entry((file, thread::current().id())) {
-            Entry::Occupied(entry) => entry.get().clone(),
-            Entry::Vacant(entry) => {
-                let opened = File::options().read(true).write(true).open(self.path(file))?;
-                entry.insert(Arc::new(opened)).clone()
-            }
-        })
+        let key = (file, thread::current().id());
+        if let Some(handle) = self.handles().get(&key) {
+            return Ok(handle.clone());
+        }
+        let path = self.path(file);
+        let handle =
+            Arc::new(outwait_shortage(|| File::options().read(true).write(true).open(&path))?);
+        self.handles().insert(key, handle.clone());
+        Ok(handle)
     }
 
     fn close(&self, file: u64) {
@@ -74,7 +81,7 @@ impl Files {
     pub(super) fn open_direct(&self, file: u64) -> io::Result<File> {
         let mut options = File::options();
         options.read(true).write(true).custom_flags(libc::O_DIRECT | libc::O_DSYNC);
-        let handle = options.open(self.path(file))?;
+        let handle = outwait_shortage(|| options.open(self.path(file)))?;
         handle.lock_shared().map(|()| handle)
     }
 
@@ -93,7 +100,7 @@ impl Files {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.directory)?.sync_all()
+        outwait_shortage(|| File::open(&self.directory))?.sync_all()
     }
 }
 
@@ -107,7 +114,9 @@ impl Storage for Files {
 
     fn create(&mut self, file: u64, len: u64) -> io::Result<()> {
         let unfinished = self.directory.join(UNFINISHED);
-        let made = fill(&unfinished, len).and_then(|()| fs::rename(&unfinished, self.path(file)));
+        let made = outwait_shortage(|| {
+            fill(&unfinished, len).and_then(|()| fs::rename(&unfinished, self.path(file)))
+        });
         if let Err(error) = made {
             let _ = fs::remove_file(unfinished);
             return Err(error);
@@ -132,11 +141,16 @@ impl Storage for Files {
     }
 
     fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        File::open(self.path(file))?.read_exact_at(buffer, offset).map_err(as_loss)
+        let handle = outwait_shortage(|| File::open(self.path(file)))?;
+        // Reading ahead could cache a label as one unit with pages that forces write directly. If the label
+        // were written during such a force, the kernel would report an error.
+        _ = posix_fadvise(&handle, 0, 0, POSIX_FADV_RANDOM);
+        outwait_shortage(|| handle.read_exact_at(buffer, offset)).map_err(as_loss)
     }
 
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.handle(file)?.write_all_at(bytes, offset)
+        let handle = self.handle(file)?;
+        outwait_shortage(|| handle.write_all_at(bytes, offset)).map_err(as_loss)
     }
 
     fn free_bytes(&mut self) -> Option<u64> {

@@ -21,7 +21,7 @@ use std::{
 
 use amalgam_core::{
     Input,
-    log::{DiskReply, DiskRequest, PAGE_BYTES, Storage},
+    log::{DiskReply, DiskRequest, Force, PAGE_BYTES, Storage},
 };
 use anyhow::{Context, Result, bail};
 pub use files::Files;
@@ -91,24 +91,28 @@ impl Disk {
 
     pub fn submit(&mut self, mut request: DiskRequest) -> io::Result<()> {
         let mirror = request.split_off_mirror();
+        match request.into_force() {
+            Ok(force) => self.force(Lane::Log, force)?,
+            Err(other) if other.is_background() => self.background.submit(other),
+            Err(seal) => self.idle_forcer().submit(seal),
+        }
+        mirror.map_or(Ok(()), |mirror| self.force(Lane::Mirror, mirror))
+    }
+
+    fn force(&mut self, lane: Lane, force: Force) -> io::Result<()> {
         match &mut self.ring {
-            Some(ring) => match request.into_force() {
-                Ok(force) => ring.submit(Lane::Log, force)?,
-                Err(other) if other.is_background() => self.background.submit(other),
-                Err(seal) => self.idle_forcer().submit(seal),
-            },
-            None if request.is_background() => self.background.submit(request),
-            None => self.idle_forcer().submit(request),
-        }
-        match (mirror, &mut self.ring) {
             // The ring writes whole pages, and would undo a label that is written meanwhile.
-            (Some(mirror), Some(ring)) if mirror.offset >= PAGE_BYTES => {
-                ring.submit(Lane::Mirror, mirror)?
-            }
-            (Some(mirror), _) => self.idle_forcer().submit(mirror.into()),
-            (None, _) => {}
+            Some(ring) if force.offset >= PAGE_BYTES => ring.submit(lane, force)?,
+            _ => self.idle_forcer().submit(force.into()),
         }
+        self.take_over_from_ring();
         Ok(())
+    }
+
+    fn take_over_from_ring(&mut self) {
+        while let Some(force) = self.ring.as_mut().and_then(Ring::poll_declined) {
+            self.idle_forcer().submit(force.into());
+        }
     }
 
     fn idle_forcer(&mut self) -> &mut Worker {
@@ -125,6 +129,7 @@ impl Disk {
         while let Some(reply) = self.ring.as_mut().and_then(Ring::poll_reply) {
             inputs.push(Input::Disk(reply));
         }
+        self.take_over_from_ring();
         for worker in self.forcers.iter_mut().chain([&mut self.background]) {
             for reply in worker.replies.try_iter() {
                 worker.unanswered -= 1;

@@ -17,7 +17,7 @@ use super::{
     gossip::message,
     tls::Identity,
 };
-use crate::{Cluster, certificate::Holder, config::Authorities, poller::Turn};
+use crate::{Cluster, certificate::Holder, config::Authorities, open_files, poller::Turn};
 
 /// Connections beyond the two that each peer can account for.
 pub(super) const STRANGERS_MAX: usize = 256;
@@ -29,7 +29,8 @@ impl Links {
     /// Closes the oldest idler of the address that has the most. To refuse the newcomer instead
     /// would let anybody who can reach the port keep the peers out.
     pub(super) fn make_room(&mut self) {
-        if self.connections.len() < 2 * self.peers.len() + STRANGERS_MAX {
+        let share = open_files::Shares::among(self.cluster.hosts.len()).links;
+        if self.connections.len() < share.min(2 * self.peers.len() + STRANGERS_MAX) {
             return;
         }
         let mut crowds: FxHashMap<Option<IpAddr>, (usize, Reverse<ConnectionId>)> =

@@ -50,7 +50,7 @@ pub use tls::{Credentials, explain};
 use versions::Versions;
 
 use crate::{
-    Cluster, HostConfig, clock,
+    Cluster, HostConfig, clock, open_files,
     poller::{Poller, Source, Turn},
     stream::Listener,
 };
@@ -362,6 +362,7 @@ impl Links {
         }
         self.peers[host as usize].dial_from = turn.now + REDIAL_PAUSE;
         let address = address?;
+        open_files::check_room_for_socket(&self.listener.socket)?;
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_mss(SEGMENT_BYTES_MAX)?;
         let id = self.open(socket, Some(host), turn)?;

@@ -34,11 +34,11 @@ use crate::{
     HostConfig, SocketPath,
     config::{Identity, Resource},
     guard::{Client, Guard},
+    open_files,
     poller::{Poller, Source, Turn},
     stream::{Listener, Stream, Taken},
 };
 
-const SESSIONS_MAX: u64 = 8192;
 /// The last few connections are kept for the operator.
 const RESERVE_FRACTION: usize = 16;
 const TURNED_AWAY_MAX: usize = 16;
@@ -107,7 +107,6 @@ impl Sessions {
     pub fn listen(
         config: &HostConfig,
         transactions_max: usize,
-        files_max: u64,
         poller: &Poller,
     ) -> io::Result<Self> {
         let path = &config.socket;
@@ -125,7 +124,7 @@ impl Sessions {
             listener,
             descriptors,
             open: FxHashMap::default(),
-            open_max: SESSIONS_MAX.min(files_max / 2) as usize,
+            open_max: open_files::Shares::among(config.cluster.hosts.len()).sessions,
             accepted: 0,
             guard: Guard::new(config.access.clone(), config.limits.clone(), transactions_max)
                 .on_host(config.host),

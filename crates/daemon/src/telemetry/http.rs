@@ -27,6 +27,7 @@ use super::metrics;
 use crate::{
     HostConfig, Probe,
     certificate::{self, Facts},
+    open_files::check_room_for_socket,
 };
 
 const LOOP_PATIENCE: Duration = Duration::from_secs(2);
@@ -54,12 +55,15 @@ pub fn serve(address: SocketAddr, config: &HostConfig) -> Result<()> {
 
 /// A newcomer pushes out the oldest, so that idle connections cannot fail a health check.
 async fn accept(listener: tokio::net::TcpListener, source: Arc<Mutex<Source>>) {
-    let mut latest = VecDeque::new();
+    let mut latest = VecDeque::<JoinHandle<()>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             time::sleep(FRESH).await;
             continue;
         };
+        if latest.len() >= CONNECTIONS_MAX || check_room_for_socket(&listener).is_err() {
+            latest.pop_front().inspect(JoinHandle::abort);
+        }
         let source = source.clone();
         let service = service_fn(move |request| {
             let mut source = source.lock().unwrap_or_else(PoisonError::into_inner);
@@ -71,9 +75,6 @@ async fn accept(listener: tokio::net::TcpListener, source: Arc<Mutex<Source>>) {
             let connection = http.serve_connection(TokioIo::new(stream), service);
             _ = time::timeout(CONNECTION_LIFE, connection).await;
         }));
-        if latest.len() > CONNECTIONS_MAX {
-            latest.pop_front().inspect(JoinHandle::abort);
-        }
         task::yield_now().await;
     }
 }
