@@ -34,7 +34,7 @@ pub trait Storage {
     }
     /// Fills `buffer` from within a file. Bytes that the disk has lost are `InvalidData`.
     fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// Overwrites bytes within a file.
+    /// Overwrites bytes within a file. If the disk has lost the rest of a page, that may be `InvalidData`.
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes a file's bytes durable.
     fn sync(&mut self, file: u64) -> io::Result<()>;
@@ -52,7 +52,7 @@ pub struct DiskRequest(pub(super) Work);
 #[derive(Debug)]
 pub struct DiskReply(pub(super) Result<Done, Error>);
 
-/// Bytes to be made durable. Nothing of the log follows them in their file.
+/// Bytes to be made durable. Nothing of the log follows them in their file, whose label may be written meanwhile.
 #[derive(Debug)]
 pub struct Force {
     /// The file's number.
@@ -63,7 +63,7 @@ pub struct Force {
     pub bytes: Bytes,
     /// So many of those are frames. The rest is an end mark, which the next force overwrites.
     pub frame_bytes: usize,
-    /// Another file that gets the same bytes at the same offset. Its label may be written meanwhile.
+    /// Another file that gets the same bytes at the same offset.
     pub mirror: Option<u64>,
 }
 
@@ -95,6 +95,8 @@ pub(super) enum Work {
     Readback(SegmentRead),
     Create { file: u64, label: Label, is_vacant: bool },
     Relabel { file: u64, label: Label, is_vacant: bool },
+    // Forces go on meanwhile in the files that are `in_use`.
+    Mark { in_use: Vec<(u64, Label)>, spare: Option<(u64, Label)> },
     Remove { files: Vec<u64> },
     Measure,
     // Drivers only execute this as it is. It may be either copy of a force, or both.
@@ -197,6 +199,18 @@ impl Work {
             Self::Relabel { file, label, is_vacant } => {
                 write_durably(storage, file, 0, &label.encode_for_spare(is_vacant))?;
                 Done::Labelled { file, label, free_bytes: storage.free_bytes() }
+            }
+            Self::Mark { ref in_use, spare } => {
+                for &(file, label) in in_use {
+                    match storage.write(file, 0, &label.encode()) {
+                        // The rest of its page is unreadable. A start sees that, and others name the end.
+                        Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+                        result => result?,
+                    }
+                    storage.sync(file)?;
+                }
+                let relabel = |(file, label)| Self::Relabel { file, label, is_vacant: false };
+                spare.map_or(Self::Measure, relabel).execute(storage)?
             }
             Self::Retry(ref work) => work.execute(storage)?,
             Self::Measure => Done::Measured { free_bytes: storage.free_bytes() },

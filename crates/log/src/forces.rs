@@ -46,7 +46,7 @@ impl SharedLog {
             || sent.segment == self.durable.segment
                 && sent.offset.is_multiple_of(self.page_bytes())
                 && self.forcing.back().is_some_and(|it| !it.has_end_mark)
-                && !(self.can_seal() && self.wants_mirror(sent.segment));
+                && !(self.has_next_segment() && self.wants_mirror(sent.segment));
         let may_start = has_work && is_apart && !self.lacks_mirror(sent.segment);
         self.pace.next_at(self.forcing.len()).filter(|_| due && may_start)
     }
@@ -56,7 +56,7 @@ impl SharedLog {
         self.forcing.back().map_or(self.durable, |force| force.next)
     }
 
-    fn wants_mirror(&self, segment: u64) -> bool {
+    pub(super) fn wants_mirror(&self, segment: u64) -> bool {
         self.is_mirrored && !self.is_plain(segment)
     }
 
@@ -82,6 +82,11 @@ impl SharedLog {
     }
 
     fn can_seal(&self) -> bool {
+        self.has_next_segment() && !self.segments.is_marking_mirror()
+    }
+
+    /// Whether a batch is closed, and the files are ready for the log to go on after it.
+    fn has_next_segment(&self) -> bool {
         let Some(next) = self.closed.front().map(|it| it.start.segment + 1) else { return false };
         self.segments.file(next).is_some() && !self.lacks_mirror(next)
     }

@@ -3,8 +3,8 @@
 //!
 //! Appended frames gather in a *batch*, which is written and synced when the `pace` allows. Whatever
 //! is appended meanwhile shares the next. Each batch says how far the log was durable when it was
-//! written, which is how recovery tells a torn tail from damage. For the last batches, the label of a
-//! spare says it a little later.
+//! written, which is how recovery tells a torn tail from damage. For the last batches, labels
+//! say it a little later.
 
 #[macro_use]
 extern crate amalgam_planted;
@@ -56,8 +56,8 @@ use self::{
 /// The unit in which a file system writes. Forces that are under way together never share one.
 pub const PAGE_BYTES: u32 = 4096;
 
-/// So long after a force, a label says how far the log is durable. That takes an fsync of its own,
-/// which no commit waits for.
+/// So long after a force, labels say how far the log is durable. That takes fsyncs of their own,
+/// which only a seal waits for.
 const MARK_DELAY: Duration = Duration::from_millis(250);
 
 /// Where a frame is. Later frames compare greater, and the default is before them all.
@@ -347,8 +347,7 @@ impl SharedLog {
 
     /// When [`Self::flush`] should be called even if all is idle, to name the durable end in a label.
     pub fn mark_at(&self) -> Option<Time> {
-        let is_free = !self.stopped && !self.segments.is_busy();
-        self.mark_at.filter(|_| is_free && self.segments.has_spare(self.head()))
+        self.mark_at.filter(|_| !self.stopped && !self.segments.is_busy())
     }
 
     /// Has a label name the durable end at once, and says whether all that can be done is done.
@@ -570,7 +569,11 @@ impl SharedLog {
             let marks = marks();
             self.mark_at = None;
             out.count("log_ends_marked");
-            out.request(DiskRequest(self.segments.start_marking(marks)));
+            // A seal that is under way writes the mirror's label itself, and names a later place.
+            let forced = self.durable.segment;
+            let with_mirror = self.wants_mirror(forced) && self.sent().segment == forced;
+            let work = self.segments.start_marking(marks, forced, with_mirror, self.head());
+            out.request(DiskRequest(work));
         } else if let Some(work) = self.segments.start_measuring(now) {
             out.request(DiskRequest(work));
         }

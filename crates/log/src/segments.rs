@@ -39,6 +39,8 @@ pub struct Segments {
     busy: bool,
     /// The last spare, while the chore has borrowed it.
     marked: Option<u64>,
+    /// Whether the chore writes the label of a mirror, which a seal would write too.
+    marks_mirror: bool,
     /// How many spares it keeps beyond the least.
     extra_spares: u64,
     short_of_space: bool,
@@ -77,7 +79,7 @@ impl Segments {
     }
 
     /// Whether a file is labelled for a segment after `head`. No frame is written to that yet.
-    pub fn has_spare(&self, head: u64) -> bool {
+    fn has_spare(&self, head: u64) -> bool {
         self.end() > head + 1
     }
 
@@ -151,7 +153,8 @@ impl Segments {
     }
 
     pub fn handle_measured(&mut self, now: Time, free_bytes: Option<u64>) {
-        (self.busy, self.free_bytes, self.measured_at) = (false, free_bytes, now);
+        (self.busy, self.marks_mirror) = (false, false);
+        (self.free_bytes, self.measured_at) = (free_bytes, now);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -197,15 +200,42 @@ impl Segments {
             Work::Remove { files }
         } else {
             // The last spare records the new floor, and then the surplus can go.
-            self.start_marking(marks)
+            let (file, label) = self.borrow_last_spare(marks);
+            Work::Relabel { file, label, is_vacant: false }
         }
     }
 
-    /// Writes the label of the last spare again, with these marks.
-    pub fn start_marking(&mut self, marks: Marks) -> Work {
+    /// Names the durable end in the label of the segment that is being `forced`, of its mirror if asked, and of the
+    /// last spare after `head`. A start misses the first two if they are lost, but cannot know of the third.
+    pub fn start_marking(
+        &mut self,
+        marks: Marks,
+        forced: u64,
+        with_mirror: bool,
+        head: u64,
+    ) -> Work {
+        self.busy = true;
+        let spare = self.has_spare(head).then(|| self.borrow_last_spare(marks));
+        let durable = marks.durable.max(self.identity.start_of(forced));
+        let labelled = |segment| {
+            let label = self.next_label(Marks { durable, ..self.recorded });
+            Some((self.file(segment)?, Label { segment, ..label }))
+        };
+        let own = labelled(forced).filter(|_| self.identity.is_keyed(forced));
+        let mirror = labelled(forced + 1).filter(|_| with_mirror);
+        self.marks_mirror = mirror.is_some();
+        Work::Mark { in_use: own.into_iter().chain(mirror).collect(), spare }
+    }
+
+    pub fn is_marking_mirror(&self) -> bool {
+        self.marks_mirror
+    }
+
+    /// With a new label for it.
+    fn borrow_last_spare(&mut self, marks: Marks) -> (u64, Label) {
         let file = self.files.pop_back().expect("there are spares");
-        (self.busy, self.marked) = (true, Some(file));
-        Work::Relabel { file, label: self.next_label(marks), is_vacant: false }
+        self.marked = Some(file);
+        (file, self.next_label(marks))
     }
 
     /// A label for this segment which says that the seal before it is durable.

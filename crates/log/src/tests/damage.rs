@@ -75,6 +75,20 @@ fn once_the_log_has_rested_the_loss_of_its_last_batches_is_damage() {
 }
 
 #[test]
+fn a_log_without_a_mirror_notices_the_loss_of_its_rested_end_without_any_spare() {
+    for capacity in [None, Some(SEGMENT_BYTES.into())] {
+        let mut rig = Rig::new(0);
+        rig.disk.set_capacity(capacity);
+        let last = rig.force(100);
+        rig.rest();
+        rig.files().into_iter().skip(1).for_each(|spare| rig.disk.remove(spare).unwrap());
+        assert!(!is_damaged(&rig.disk));
+        rig.disk.write(last.segment, last.offset.into(), &[0; 120]).unwrap();
+        assert!(is_damaged(&rig.disk));
+    }
+}
+
+#[test]
 fn a_log_that_is_put_to_rest_names_its_end_at_once() {
     let mut rig = three_segments();
     while !rig.log.hurry_to_rest() {

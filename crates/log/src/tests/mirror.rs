@@ -595,3 +595,47 @@ fn an_erased_last_force_whose_mirror_has_vanished_is_noticed() {
         assert_eq!(start(&mut rig.disk).unwrap().is_none(), is_erased);
     }
 }
+
+/// Leaves zeros from inside a frame on, just as a torn write would.
+fn cut_off(disk: &mut MemoryStorage, file: u64, frame: Location) {
+    let from = frame.offset + HEADER_BYTES + 1;
+    disk.write(file, from.into(), &vec![0; (SEGMENT_BYTES - from) as usize]).unwrap();
+}
+
+#[test]
+fn the_loss_of_a_rested_end_and_its_mirror_is_noticed_whichever_files_vanish() {
+    for forces in [0, 5, 30] {
+        let mut rig = after_forces(forces);
+        rig.log.set_reserve(3 * u64::from(SEGMENT_BYTES));
+        let lost = rig.force(100);
+        rig.force(100);
+        rig.rest();
+        for file in [lost.segment, lost.segment + 1] {
+            cut_off(&mut rig.disk, file, lost);
+        }
+        let files = Vec::from_iter(rig.files().into_iter().filter(|&it| it >= lost.segment));
+        assert_eq!(files.len(), 5);
+        for vanished in 0..(1 << files.len()) - 1 {
+            let mut disk = rig.disk.clone();
+            for (_, &file) in files.iter().enumerate().filter(|(at, _)| vanished >> at & 1 == 1) {
+                disk.remove(file).unwrap();
+            }
+            assert!(start(&mut disk).unwrap().is_none(), "{forces} {vanished:05b}");
+        }
+    }
+}
+
+#[test]
+fn a_seal_waits_while_its_mirrors_label_is_written() {
+    let mut rig = Rig::with(0, config());
+    rig.log.set_reserve(3 * u64::from(SEGMENT_BYTES));
+    let first = rig.force(9000);
+    rig.now = rig.now + MARK_DELAY;
+    rig.turn();
+    let marking = rig.requests.pop().unwrap();
+    let second = rig.force(9000);
+    assert_eq!(rig.synced, first);
+    rig.requests.push(marking);
+    rig.settle();
+    assert_eq!(rig.synced, second);
+}
