@@ -341,6 +341,15 @@ pub struct Config {
 }
 
 impl Config {
+    /// The least [`Self::segment_bytes`] that a daemon accepts. Tests go lower.
+    pub const SEGMENT_BYTES_MIN: u32 = 2 << 20;
+
+    /// The largest record that fits a segment of every replica. Hosts may differ in their settings, and a log keeps
+    /// the size that it began with.
+    pub fn record_bytes_max(&self) -> usize {
+        self.segment_bytes.min(Self::SEGMENT_BYTES_MIN) as usize / 4 * 3
+    }
+
     /// The default settings.
     pub fn new(host: HostId, placement: Placement) -> Self {
         Self {

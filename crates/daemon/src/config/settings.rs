@@ -11,7 +11,9 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// See [`Config::segment_bytes`]. A segment must hold the largest record.
-    #[serde(deserialize_with = "within::<_, _, { 2 << 20 }, { 1 << 30 }>")]
+    #[serde(
+        deserialize_with = "within::<_, _, { Config::SEGMENT_BYTES_MIN as u64 }, { 1 << 30 }>"
+    )]
     pub segment_bytes: Option<u32>,
     /// See [`Config::force_pace`].
     #[serde(deserialize_with = "within::<_, _, 0, 100_000>")]

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use amalgam_wire::{HostId, Stamp, TxnId, Vote, peer::Ballot, record::Part};
+use amalgam_wire::{
+    Abort, HostId, Reason, Stamp, TxnId, Vote, frame::FRAME_BYTES_MAX, peer::Ballot, record::Part,
+};
 use prost::Message;
 
 use crate::{
@@ -12,6 +14,10 @@ use crate::{
 
 /// So much redo fits one decision.
 const REDO_BYTES_MAX: usize = 64 << 10;
+/// The most that a part of a decision takes, beside its redo and the names of its records.
+const PART_BYTES_MAX: usize = 96;
+/// So many bytes of ballots fit one message, beside a reply and the sender's own ballot.
+const SENT_BYTES_MAX: usize = FRAME_BYTES_MAX / 2;
 
 /// At most one of each host.
 #[derive(Default)]
@@ -32,8 +38,27 @@ impl Ballots {
         true
     }
 
+    /// Keeps them small enough for a decision and for a message. If that cannot be, the transaction must abort.
+    pub fn limit_size(&mut self, config: &Config) -> Result<(), Abort> {
+        self.limit_redo(config);
+        let parts = self.0.iter().filter(|it| it.needs_outcome());
+        let decision_bytes: usize =
+            parts.map(|it| PART_BYTES_MAX + bytes_of(&it.redo) + bytes_of(&it.forced)).sum();
+        if decision_bytes <= config.record_bytes_max() && bytes_of(&self.0) <= SENT_BYTES_MAX {
+            return Ok(());
+        }
+        // The rest still travels with the abort.
+        for ballot in &mut self.0 {
+            let Ballot { host, branch, position, digest, superior, .. } = *ballot;
+            *ballot = Ballot { host, branch, position, digest, superior, ..Ballot::default() };
+        }
+        let why =
+            "it uses more servers than one decision can name; split it into smaller transactions";
+        Err(Abort::new(Reason::Overload, why))
+    }
+
     /// Drops the votes whose redo does not fit a decision. Those hosts will be asked, and then force their own.
-    pub fn limit_redo(&mut self, config: &Config) {
+    fn limit_redo(&mut self, config: &Config) {
         let mut room = REDO_BYTES_MAX.min(config.segment_bytes as usize / 4);
         for ballot in &mut self.0 {
             match room.checked_sub(ballot.redo.iter().map(Message::encoded_len).sum()) {
@@ -149,4 +174,9 @@ impl Ballots {
         };
         Self(self.0.iter().map(blank).collect())
     }
+}
+
+/// As a repeated field.
+fn bytes_of(messages: &[impl Message]) -> usize {
+    prost::encoding::message::encoded_len_repeated(1, messages)
 }

@@ -122,7 +122,7 @@ impl Tree {
                 result = Err(lost_its_part(voter));
             }
         }
-        self.ballots.limit_redo(cx.config);
+        result = result.and(self.ballots.limit_size(cx.config));
         if let Some((one, other)) = self.ballots.uncompared_pair(host, cx.uncompared()) {
             let why = format!(
                 "host {one} has restarted, and has yet to compare its log with host {other}"

@@ -20,6 +20,7 @@ use amalgam_wire::{
     peer::{Inquire, Verdict, Verdicts},
     record::Part,
 };
+use prost::Message;
 
 use crate::{
     SessionId, Time,
@@ -35,6 +36,8 @@ const QUESTION_LIFE: Duration = Duration::from_millis(500);
 const QUESTIONS_MAX: usize = 1 << 16;
 const TXNS_PER_MESSAGE: usize = 4096;
 const VERDICTS_PER_MESSAGE: usize = 256;
+/// A message ends with the verdict that reaches this. One verdict is no larger than its decision.
+const VERDICTS_BYTES: usize = 1 << 20;
 
 /// What the answers need of a host's running transactions.
 pub(crate) trait Branches {
@@ -287,9 +290,7 @@ impl Inquiries {
             }
         }
         while let Some((host, verdicts)) = self.verdicts.pop_first() {
-            for verdicts in verdicts.chunks(VERDICTS_PER_MESSAGE) {
-                cx.send(host, Verdicts { verdicts: verdicts.into(), news: None });
-            }
+            in_messages(verdicts).for_each(|message| cx.send(host, message));
         }
     }
 
@@ -323,4 +324,36 @@ impl Inquiries {
 
 fn plain(txn: TxnId, outcome: Outcome) -> Verdict {
     Verdict { txn, outcome: outcome.into(), ..Verdict::default() }
+}
+
+fn in_messages(verdicts: Vec<Verdict>) -> impl Iterator<Item = Verdicts> {
+    let mut rest = verdicts.into_iter();
+    std::iter::from_fn(move || {
+        let (mut verdicts, mut bytes) = (Vec::new(), 0);
+        while verdicts.len() < VERDICTS_PER_MESSAGE
+            && bytes < VERDICTS_BYTES
+            && let Some(verdict) = rest.next()
+        {
+            bytes += verdict.encoded_len();
+            verdicts.push(verdict);
+        }
+        (!verdicts.is_empty()).then_some(Verdicts { verdicts, news: None })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use amalgam_wire::{frame::FRAME_BYTES_MAX, record::RecordName};
+
+    use super::*;
+
+    #[test]
+    fn verdicts_that_name_many_servers_all_travel_in_messages_that_fit_a_frame() {
+        let forced = vec![RecordName { server: "s".repeat(128), lsn: 0 }; 500];
+        let parts = vec![Part { forced, ..Part::default() }];
+        let messages =
+            Vec::from_iter(in_messages(vec![Verdict { parts, ..Verdict::default() }; 300]));
+        assert!(messages.iter().all(|it| it.encoded_len() < FRAME_BYTES_MAX / 2));
+        assert_eq!(messages.iter().map(|it| it.verdicts.len()).sum::<usize>(), 300);
+    }
 }
