@@ -6,3 +6,4 @@
 | `hosts_keep_their_ids_and_options_through_removals_and_a_move_to_new_machines` | It expects the setting to come from the guardians, and no longer from what the others share | A rescue now asks the guardians first |
 | `a_plan_can_neither_read_events_nor_use_a_key_in_anothers_name`, `a_client_cannot_ask_for_a_result_in_anothers_name` | The user that they expect has the name `1005:1` in place of none | A nameless user now goes by its number and its host |
 | `true_logs_outlive_a_start_on_their_backups` | It is no longer expected to fail | Its bug is fixed |
+| `a_host_is_installed_only_once_its_daemon_has_stopped` | It also checks the config's mode | Stricter |

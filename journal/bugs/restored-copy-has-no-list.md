@@ -3,7 +3,7 @@ state: fixed
 ---
 # `restore --service` made a copy of a listed service that every client could call
 
-Suspected by an independent check, from reading or from a stray failure.
+Found by an independent check, on real processes.
 
 ## How it showed
 By the manual's steps, the new name had no list.

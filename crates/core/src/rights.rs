@@ -33,7 +33,7 @@ pub struct Client {
 }
 
 /// Who may call one server. Nobody else may, but for the server's own user on its own host.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Callers {
     /// Whether each may write. Of those that match a caller, the narrowest counts, and of equals the stricter.
     pub entries: Vec<(Users, bool)>,
@@ -51,7 +51,7 @@ pub struct Lists {
 }
 
 /// Some users of any host.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Users {
     /// The one with this name.
     Named(String),

@@ -115,6 +115,19 @@ impl Fleet {
         paths.into_iter().filter_map(|it| Options::read(&it).ok())
     }
 
+    /// The configs that these hosts run with, which may differ from their files. A host of 0.4.0 does not say.
+    pub(super) fn loaded_configs(
+        &self,
+        hosts: impl Iterator<Item = HostId>,
+    ) -> BTreeMap<HostId, Options> {
+        let replies = self.tell(hosts.map(|ward| (ward, Some(ReadWardConfig { ward }.into()))));
+        let loaded = replies.into_iter().filter_map(|(host, reply)| {
+            let files = [reply.ok()?.answer.remark?];
+            Some((host, Options::parse(latest_loaded(&files)?.0).ok()?))
+        });
+        loaded.collect()
+    }
+
     /// What is left of the config of a host that gives none. A config grants rights, so one stolen key must not be able
     /// to dictate it. If only one guardian has the latest, this does without the guardians, and gives a file with that.
     pub(super) fn traces(

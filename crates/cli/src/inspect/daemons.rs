@@ -63,7 +63,7 @@ impl Daemons {
         let own = self.directory().join(CONFIG);
         let config = match (self.bare_socket(), host) {
             (Some(socket), _) => config_with(&socket)?,
-            _ if own.exists() => HostConfig::load(&own)?,
+            _ if own.exists() => HostConfig::load_copy(&own)?,
             (_, Some(host)) => HostConfig::load(&Layout(self.directory().into()).config(host))?,
             _ => anyhow::bail!("name a host's directory with --dir, or a host with --host"),
         };

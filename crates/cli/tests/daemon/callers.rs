@@ -184,3 +184,12 @@ fn a_copy_of_a_service_with_a_list_is_restored_only_under_a_name_with_one() {
     allow(&cluster, 2, "[access.calls.old]\ncallers = []\n");
     run(cluster.directory(), command);
 }
+
+#[test]
+fn a_cut_has_a_list_that_is_in_force_although_the_hosts_file_has_lost_it() {
+    let cluster = Fixture::plain(4);
+    allow(&cluster, 1, WEB);
+    fs::write(cluster.layout().config(1), config(cluster.directory(), 1).replace(WEB, "")).unwrap();
+    run(cluster.directory(), "backup --dir . --to vault");
+    assert_vetoed(&restore(cluster.directory(), 1), 1, "may not call");
+}

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::symlink,
+    os::unix::fs::{MetadataExt, symlink},
     path::Path,
     process::{Command, Stdio},
 };
@@ -62,6 +62,7 @@ fn a_host_is_installed_only_once_its_daemon_has_stopped() {
     drop(daemon);
     assert_eq!(install(directory.path()), (true, String::new()));
     assert!(path("state/log").exists() && !path("host-0").exists());
+    assert_eq!(path("etc/amalgam.toml").metadata().unwrap().mode() & 0o777, 0o640);
 }
 
 #[test]
@@ -216,4 +217,14 @@ fn the_manuals_steps_need_no_program_that_the_package_lacks() {
         let help = Command::new(alone.path().join("amalgam")).args([command, "--help"]).output();
         assert!(help.unwrap().status.success(), "{command:?}");
     }
+}
+
+#[test]
+fn a_copy_of_an_installed_host_is_verified_and_not_the_installed_one() {
+    let directory = one_host();
+    let config = directory.path().join("host-0/amalgam.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(&config, text.replace(r#"log = "log""#, r#"log = "/var/lib/amalgam/log""#)).unwrap();
+    let (is_sound, said) = amalgam(directory.path(), &["log", "verify", "--dir", "host-0"]);
+    assert!(is_sound && said.contains("host-0/log is sound"), "{said}");
 }

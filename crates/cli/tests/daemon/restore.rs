@@ -7,7 +7,7 @@ use anyhow::ensure;
 
 use crate::{
     fixture::*,
-    fleet::{fleet, refused},
+    fleet::{add, another_operator, fleet, refused, start},
 };
 
 #[test]
@@ -97,4 +97,23 @@ fn a_whole_group_that_is_restored_serves_its_copies_if_no_other_host_has_seen_mo
     });
     cluster.heal(away).unwrap();
     assert_eq!(balance, "0");
+}
+
+#[test]
+fn a_host_that_is_added_again_after_a_restore_repeats_no_id() {
+    let (cluster, all) = (Fixture::plain(4), [0, 1, 2, 3]);
+    fleet(cluster.directory(), "show --wait");
+    let copies = cluster.during(Fault::Kill, &all, || cluster.snapshot(&all, Instant::now()));
+    let first_id_of_a_new_host = |operator: tempfile::TempDir| {
+        fleet(operator.path(), "show --wait");
+        Fixture::around(start(operator.path(), add(operator.path()))).deposit(4, &[1])
+    };
+    let [one, other] = [(); 2].map(|()| another_operator(&cluster));
+    let earlier = first_id_of_a_new_host(one);
+    cluster.during(Fault::Rollback(copies.unwrap()), &all, || {
+        for host in all {
+            _ = fs::remove_file(cluster.layout().host(host).join("cluster.changes"));
+        }
+    });
+    assert_ne!(first_id_of_a_new_host(other), earlier);
 }

@@ -20,10 +20,9 @@ impl Host {
         own.try_for_each(|it| lists.check_names(&it.server, &it.name))?;
 
         let old = std::mem::replace(&mut cx.rights.lists, lists);
-        let digest = |lists: &Lists, server| lists.of(&cx.config, server).map(|(_, it)| it.digest);
         let changed = cx.servers.iter().filter(|it| {
-            digest(&cx.rights.lists, &it.name)
-                .is_some_and(|new| Some(new) != digest(&old, &it.name))
+            let [old, new] = [&old, &cx.rights.lists].map(|lists| lists.of(&cx.config, &it.name));
+            new.is_some() && new != old
         });
         let ended =
             Vec::from_iter(changed.flat_map(|it| it.calling().map(|txn| (txn, it.name.clone()))));

@@ -122,11 +122,23 @@ impl HostConfig {
 
     /// Reads a config and the cluster file that it names. Paths count from the config's directory.
     pub fn load(path: &Path) -> Result<Self> {
+        Self::load_with(path, |base, named| base.join(named))
+    }
+
+    /// The same for a host's directory that may be a copy of an installed one, with its config added.
+    pub fn load_copy(path: &Path) -> Result<Self> {
+        match path.with_file_name("cluster.toml").exists() {
+            true => Self::load_with(path, in_copy),
+            false => Self::load(path),
+        }
+    }
+
+    fn load_with(path: &Path, locate: fn(&Path, &Path) -> PathBuf) -> Result<Self> {
         let document = Document::read(path)?;
         let file: ConfigFile = document.parse()?;
-        let base = path.parent().unwrap_or(Path::new(""));
-        let cluster_file = base.join(file.cluster);
-        let authority = base.join(file.tls.authority);
+        let locate = |named: PathBuf| locate(path.parent().unwrap_or(Path::new("")), &named);
+        let cluster_file = locate(file.cluster);
+        let authority = locate(file.tls.authority);
         let cluster = Cluster::load_under(&cluster_file, &authority)?;
         let name = file.host.get_ref();
         let Some(host) = cluster.find(name) else {
@@ -137,16 +149,16 @@ impl HostConfig {
         Ok(Self {
             host,
             copy: ConfigCopy { text: document.text, loaded_at },
-            log: base.join(file.log),
-            socket: base.join(file.socket),
+            log: locate(file.log),
+            socket: locate(file.socket),
             listen: file.listen.unwrap_or_else(|| cluster.hosts[host as usize].address.to_bind()),
             metrics: file.metrics,
             traces: file.traces,
-            vmclock: file.vmclock.map(|it| base.join(it)),
+            vmclock: file.vmclock.map(locate),
             tls: TlsFiles {
                 authority,
-                certificate: base.join(file.tls.certificate),
-                key: base.join(file.tls.key),
+                certificate: locate(file.tls.certificate),
+                key: locate(file.tls.key),
             },
             settings: file.settings,
             access: file.access,
@@ -156,6 +168,11 @@ impl HostConfig {
             cluster_file,
         })
     }
+}
+
+/// The package's config names its files by their full paths, in the directory of which this one is a copy.
+pub(crate) fn in_copy(directory: &Path, named: &Path) -> PathBuf {
+    directory.join(named.strip_prefix("/var/lib/amalgam").unwrap_or(named))
 }
 
 /// What to do, if the error is about a setting that an earlier release had, or that no host has by itself.

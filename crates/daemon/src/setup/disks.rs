@@ -21,13 +21,11 @@ use super::{Authority, Logs, Remains, ward_config_name};
 use crate::{
     Cluster, Files, HostConfig, Settings,
     certificate::{self, Der, Facts, Holder},
+    config::in_copy,
     disk,
     links::Credentials,
     overlay::Overlay,
 };
-
-/// Where `amalgam-install-host` puts a host's directory.
-const INSTALLED_STATE: &str = "/var/lib/amalgam";
 
 /// For an answer from an old host's address.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -192,8 +190,7 @@ fn log_of(directory: &Path) -> Result<PathBuf> {
         return Ok(directory.join("log"));
     }
     let named = HostConfig::log_named_in(&config)?;
-    // The package's config names its files by their full paths, in the directory that this is a copy of.
-    let log = directory.join(named.strip_prefix(INSTALLED_STATE).unwrap_or(&named));
+    let log = in_copy(directory, &named);
     ensure!(
         log.is_dir(),
         "{} says that the log is at {}, which is not here. Copy that log into the directory, and \

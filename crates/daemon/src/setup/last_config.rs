@@ -53,12 +53,9 @@ impl Traces {
             (own, loaded) => own.or(loaded).or_else(|| copies.next()).map_or_else(shared, Ok)?,
         };
         for (copy, _) in copies {
-            let mut keys = options.by_key();
-            for (key, list) in copy.by_key().into_iter().filter(|(key, _)| key.starts_with(LISTS)) {
-                keys.entry(key).or_insert(list);
-            }
-            let before = std::mem::replace(&mut options, Options::from_keys(keys));
-            account += &name_changes(&before, &options, "From the operator's copy it also has");
+            let whole = options.with_lists_of(&copy);
+            account += &name_changes(&options, &whole, "From the operator's copy it also has");
+            options = whole;
         }
         if !is_known {
             options = options.with_unknown_calls();
@@ -113,6 +110,12 @@ impl Options {
     pub fn lists_callers(&self, name: &str) -> bool {
         let keys = self.by_key();
         keys.contains_key(&format!("{LISTS}{name}")) || keys.contains_key(UNKNOWN)
+    }
+
+    /// The same, with the lists of callers that only the other has.
+    pub fn with_lists_of(&self, other: &Self) -> Self {
+        let lists = other.by_key().into_iter().filter(|(key, _)| key.starts_with(LISTS));
+        Self::from_keys(lists.chain(self.by_key()).collect())
     }
 
     /// The same, with the other's `[access]` in the place of its own.

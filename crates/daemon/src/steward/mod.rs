@@ -282,6 +282,10 @@ impl Steward {
                 let path = self.config.path.clone();
                 Box::new(|| Ok(Done::Remark(Some(fs::read_to_string(path)?))))
             }
+            Some(Action::ReadWardConfig(it)) if it.ward == self.config.host => {
+                let own = self.ward_configs.own();
+                Box::new(|| Ok(Done::Remark(Some(own))))
+            }
             Some(Action::ReadWardConfig(it)) => {
                 let read = self.ward_configs.reading(it.ward);
                 Box::new(|| Ok(Done::Remark(read())))

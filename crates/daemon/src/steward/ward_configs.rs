@@ -67,6 +67,11 @@ impl WardConfigs {
         }
     }
 
+    /// This host's own, in the form in which its guardians keep it.
+    pub fn own(&self) -> String {
+        format!("{}\n{}", self.own.loaded_at, self.own.text)
+    }
+
     /// The work of finding a ward's config, which may block.
     pub fn reading(&self, ward: HostId) -> impl FnOnce() -> Option<String> + use<> {
         let (kept, path) = (self.kept.get(&ward).cloned(), self.file(ward));

@@ -15,10 +15,22 @@ impl Backup {
     pub(super) fn begin_manifest(&self) -> Result<Manifest> {
         let (cluster, fetched) = (&self.fleet.cluster, self.fleet.fetch_configs());
         let (mut hosts, mut notes) = (Vec::new(), Vec::new());
+        let loaded = self.fleet.loaded_configs(fetched.configs.keys().copied());
         for (host, member) in (0..).zip(&cluster.hosts) {
             let is_removed = member.state == State::Removed;
             let config = match fetched.configs.get(&host) {
-                Some((_, text)) => Some(text.clone()),
+                Some((file, text)) => {
+                    let whole = loaded.get(&host).map_or(file.clone(), |it| file.with_lists_of(it));
+                    match name_changes(file, &whole, "its file lacks") {
+                        lacks if lacks.is_empty() => Some(text.clone()),
+                        lacks => {
+                            notes.push(format!(
+                                "the cut has the lists that host {host} runs with, although{lacks}"
+                            ));
+                            Some(whole.config_text(&member.name)?)
+                        }
+                    }
+                }
                 None if is_removed => None,
                 None => Some(self.substitute_config(host, &fetched, &mut notes)?),
             };

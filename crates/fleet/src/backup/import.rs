@@ -94,9 +94,9 @@ impl Fleet {
             .configs
             .get(&host)
             .with_context(|| format!("host {host} has not given its config"))?;
-        let loaded = self.traces(host, &fetched)?.0.loaded;
+        let loaded = self.loaded_configs([host].into_iter()).remove(&host);
         ensure!(
-            file.lists_callers(name) && loaded.is_none_or(|(it, _)| it.lists_callers(name)),
+            file.lists_callers(name) && loaded.is_none_or(|it| it.lists_callers(name)),
             "{old_name:?} was only for the callers on its list, and {name:?} would be open to all. Give \
              host {host} an [access.calls.{name}], reload it, and run this again"
         );
