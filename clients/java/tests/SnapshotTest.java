@@ -5,6 +5,7 @@ import static org.junit.Assert.assertThrows;
 import amalgam.AbortedException;
 import amalgam.Reason;
 import amalgam.Stores;
+import java.util.concurrent.CompletableFuture;
 import org.junit.Test;
 
 /** A snapshot reads stores without locks, and nothing else. */
@@ -27,6 +28,18 @@ public class SnapshotTest extends Fixture {
               return String.join(" ", new String(other, UTF_8), before, after);
             });
     assertEquals("0 1 1", seen);
+  }
+
+  @Test
+  public void snapshotFindsTheStoreThatItLacksAlthoughItsFutureWrapsTheVeto() throws Exception {
+    add(2);
+    var seen =
+        amalgam.snapshot(
+            new Stores().add(1, "inventory"),
+            txn ->
+                CompletableFuture.supplyAsync(() -> txn.call(2, "inventory", "count " + cell))
+                    .join());
+    assertEquals("1", seen);
   }
 
   @Test

@@ -106,7 +106,7 @@ public final class Amalgam implements AutoCloseable {
         boolean canYield = System.nanoTime() - started < PATIENCE_NANOS / 2;
         AmalgamTransaction transaction = manager.beginTry(age, canYield, description, stores);
         age = transaction.age;
-        return runOnce(transaction, work);
+        return runOnce(transaction, stores, work);
       } catch (AbortedException abort) {
         if (stores != null && stores.addLacking(abort)) {
           continue;
@@ -219,8 +219,8 @@ public final class Amalgam implements AutoCloseable {
     Native.disconnect(manager.host);
   }
 
-  private static <T, E extends Exception> T runOnce(AmalgamTransaction transaction, Work<T, E> work)
-      throws E {
+  private static <T, E extends Exception> T runOnce(
+      AmalgamTransaction transaction, Stores stores, Work<T, E> work) throws E {
     boolean hasWorked = false;
     try {
       T result = work.run(transaction);
@@ -230,6 +230,10 @@ public final class Amalgam implements AutoCloseable {
     } catch (Exception error) {
       if (!hasWorked) {
         retryIfDoomed(transaction);
+        // The work may have wrapped this veto in an exception of its own, as a future does.
+        if (stores != null && stores.lackedBy(transaction.firstAbort()) != null) {
+          throw transaction.firstAbort();
+        }
       }
       throw error;
     } finally {

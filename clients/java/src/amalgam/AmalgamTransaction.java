@@ -486,6 +486,11 @@ public final class AmalgamTransaction implements Transaction {
     }
   }
 
+  /** Why it cannot commit, or null. */
+  AbortedException firstAbort() {
+    return doom.get();
+  }
+
   private void noteAbort(Runnable check) {
     try {
       check.run();

@@ -36,13 +36,20 @@ public final class Stores {
 
   /** False unless the abort says that the snapshot lacks a store, which is not here yet. */
   boolean addLacking(AbortedException abort) {
-    String lacking = abort.reason() == Reason.VETOED ? Native.lacking(abort.getMessage()) : null;
+    Store store = lackedBy(abort);
+    return store != null && stores.add(store);
+  }
+
+  /** The store that is not among these and that the abort names, or null. */
+  Store lackedBy(AbortedException abort) {
+    boolean isVeto = abort != null && abort.reason() == Reason.VETOED;
+    String lacking = isVeto ? Native.lacking(abort.getMessage()) : null;
     if (lacking == null) {
-      return false;
+      return null;
     }
     String[] parts = lacking.split(" ", 2);
     Store store = new Store(Integer.parseInt(parts[0]), parts[1]);
-    return !stores.contains(store) && stores.add(store);
+    return stores.contains(store) ? null : store;
   }
 
   long begin(long host, long timeoutMillis, long age, AmalgamTransactionManager.Description shown) {
