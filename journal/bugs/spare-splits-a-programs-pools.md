@@ -13,4 +13,4 @@ Found by an independent check.
 
 **Cost.** If the holder has stopped while the daemon was away, the takeover comes 3 s later. A holder that is paused for longer than that loses its names, as before.
 
-**Test.** `a_waiting_process_lets_the_holder_take_its_name_back_after_a_restart_of_the_daemon`.
+**Test.** `a_waiting_process_lets_the_holder_take_its_name_back_after_a_restart_of_the_daemon`, and its twin in Python's `test_giving_way.py`.

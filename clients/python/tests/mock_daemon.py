@@ -10,14 +10,27 @@ from typing import Any
 from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
 
+Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
 
 def txn(sequence: int) -> txn_pb2.TxnId:
     return txn_pb2.TxnId(birth=0, term=1, sequence=sequence)
 
 
 class Daemon:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer = reader, writer
+    def __init__(self, stream: Stream, later: asyncio.Queue[Stream]) -> None:
+        (self._reader, self._writer), self._later = stream, later
+
+    async def restart(self) -> Any:
+        """Closes the connection, and welcomes the next. Gives its hello."""
+        self.close()
+        self._reader, self._writer = await self._later.get()
+        hello = await self.hears("hello")
+        self.tell(welcome=local.Welcome(host=0))
+        return hello
+
+    def close(self) -> None:
+        self._writer.close()
 
     def tell(self, **notice: Any) -> None:
         frame = local.NoticeFrame(**notice).SerializePartialToString()
@@ -53,16 +66,14 @@ async def daemon_for(
     client: Callable[[Path], Coroutine[Any, Any, Any]], **welcome: Any
 ) -> AsyncIterator[Daemon]:
     """Runs `client` with the socket's path, and welcomes it."""
-    accepted: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
+    accepted: asyncio.Queue[Stream] = asyncio.Queue()
     with tempfile.TemporaryDirectory(prefix="amalgam-") as directory:
         path = Path(directory) / "socket"
         listener = await asyncio.start_unix_server(lambda r, w: accepted.put_nowait((r, w)), path)
         running = asyncio.create_task(client(path))
         async with asyncio.timeout(30):
-            reader, writer = await accepted.get()
-            with closing(listener), closing(writer):
+            with closing(listener), closing(Daemon(await accepted.get(), accepted)) as daemon:
                 try:
-                    daemon = Daemon(reader, writer)
                     await daemon.hears("hello")
                     daemon.tell(welcome=local.Welcome(host=0, **welcome))
                     yield daemon

@@ -3,8 +3,10 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+from cluster import BUILD
 
 import amalgam
 import amalgam.store
@@ -36,12 +38,15 @@ def test_each_host_uses_the_empty_cluster(amalgam_cluster, run):
 """
 
 
-async def till(store, request):
+async def till(store: amalgam.store.Access, request: bytes) -> str:
     await store.add("sum", int(request))
     return str(await store.count("sum"))
 
 
-def test_a_host_that_was_made_at_an_import_commits_nothing_outside_the_fixture(tmp_path):
+def test_a_host_that_was_made_at_an_import_commits_nothing_outside_the_fixture(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("AMALGAM_BINARY", str(BUILD / "amalgam"))
     (tmp_path / "test_shop.py").write_text(TESTS)
     with amalgam.testing.Cluster() as real:
         real.serve("till", amalgam.store.serve("till", till, socket=real.socket()))
@@ -56,6 +61,6 @@ def test_a_host_that_was_made_at_an_import_commits_nothing_outside_the_fixture(t
 
 
 @pytest.mark.parametrize("name", ["quay", "db"])
-def test_a_key_whose_store_is_a_services_name_is_told_to_name_a_host(name):
+def test_a_key_whose_store_is_a_services_name_is_told_to_name_a_host(name: str) -> None:
     with pytest.raises(TypeError, match="give its first host"):
-        amalgam.Host().run_plan(amalgam.Plan(), key="order 1", at=name)
+        amalgam.Host().run_plan(amalgam.Plan(), key="order 1", at=name)  # type: ignore[arg-type]
