@@ -6,6 +6,7 @@
 use std::{
     collections::BTreeMap,
     panic::{AssertUnwindSafe, catch_unwind},
+    pin::Pin,
     task::{Context, Poll},
     time::{Duration, Instant},
 };
@@ -51,7 +52,7 @@ pub(crate) struct Handlers<'a> {
     notes_changes: bool,
     link: Link,
     backlog: Backlog<(Caller, Task<'a>)>,
-    running: FuturesUnordered<Task<'a>>,
+    running: FuturesUnordered<Yielding<'a>>,
     stoppers: BTreeMap<Key, (Caller, AbortHandle)>,
     started: u64,
 }
@@ -137,12 +138,12 @@ impl<'a> Handlers<'a> {
                 caller.link.send(Ballot { txn: caller.id(), vote: vote.into() });
             },
         );
-        self.running.push(task);
+        self.running.push(Yielding(task));
     }
 
     /// Runs work that the end of no transaction stops.
     pub fn run(&mut self, work: impl Future<Output = ()> + Send + 'a) {
-        self.running.push(work.map(|()| None).boxed());
+        self.running.push(Yielding(work.map(|()| None).boxed()));
     }
 
     /// No handler of `txn` takes another step.
@@ -171,7 +172,7 @@ impl<'a> Handlers<'a> {
                     "a server is too far behind with its calls",
                 ));
             }
-            self.running.push(task);
+            self.running.push(Yielding(task));
         }
     }
 
@@ -230,6 +231,22 @@ impl<'a> Handlers<'a> {
             conclude(&caller, result);
             Some(key)
         })
+    }
+}
+
+/// Once tokio's budget for a turn is spent, its channels and timers are all pending, and their wake-ups come only
+/// later. [`FuturesUnordered`] would then poll every ready task in vain in each turn, unless it sees them wake at once.
+struct Yielding<'a>(Task<'a>);
+
+impl Future for Yielding<'_> {
+    type Output = Option<Key>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let polled = self.0.poll_unpin(context);
+        if polled.is_pending() && !tokio::task::coop::has_budget_remaining() {
+            context.waker().wake_by_ref();
+        }
+        polled
     }
 }
 

@@ -63,3 +63,32 @@ async fn calls_that_have_waited_long_behind_other_transactions_are_turned_away()
         assert_eq!(turned_away == 0, is_one_transaction);
     }
 }
+
+#[tokio::test]
+async fn handlers_that_can_all_go_on_at_once_are_each_polled_only_a_few_times() {
+    const CALLS: u64 = 5000;
+    static GATE: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(0);
+    static POLLS: AtomicU64 = AtomicU64::new(0);
+    let handle = async |_, request: Bytes| {
+        if request == "open" {
+            GATE.add_permits(CALLS as usize);
+        }
+        let mut passed = std::pin::pin!(GATE.acquire());
+        let counted = std::future::poll_fn(|context| {
+            POLLS.fetch_add(1, Relaxed);
+            passed.as_mut().poll(context)
+        });
+        drop(counted.await);
+        Ok(request)
+    };
+    let durability = Durability::Volatile;
+    let mut daemon = Daemon::start(|path| store::serve(path, "store", durability, handle)).await;
+    daemon.attach().await;
+    for call in 1..=CALLS {
+        daemon.invoke(call, id(call), if call == CALLS { "open" } else { "wait" }).await;
+    }
+    for _ in 0..CALLS {
+        hears!(daemon, Reply);
+    }
+    assert!(POLLS.load(Relaxed) < 5 * CALLS, "{POLLS:?}");
+}
