@@ -22,8 +22,8 @@ use crate::locks::{Blockers, LockTable, Mode, OwnWaits, REPORT_AFTER, Reporter, 
 
 /// How many blockers all waiting writes may have together. One write alone may have more.
 const BLOCKERS_MAX: usize = 8192;
-/// The pause after a refresh grows by this for each blocker, so that refreshes leave time for the calls.
-const PAUSE_PER_BLOCKER: Duration = Duration::from_micros(10);
+/// The pause after a refresh grows by this for each waiter and each blocker, so that refreshes leave time for the calls.
+const PAUSE_PER_VISIT: Duration = Duration::from_micros(10);
 
 /// A write, an add or a read for update that has joined a queue.
 pub(super) struct BlockedWrite {
@@ -120,7 +120,8 @@ impl FurtherWaits {
     ) -> Option<ToDetector> {
         if self.needs_refresh(ranges) && self.next_refresh <= now {
             self.refresh(locks, ranges);
-            self.next_refresh = now + REPORT_AFTER.max(PAUSE_PER_BLOCKER * self.blockers as u32);
+            let visits = self.writes.len() + self.blockers;
+            self.next_refresh = now + REPORT_AFTER.max(PAUSE_PER_VISIT * visits as u32);
         }
         self.reported.poll_detector(now)
     }

@@ -183,3 +183,15 @@ fn writes_whose_waits_for_scans_would_swamp_the_detector_are_turned_away() {
         assert!(is_overload(rig.run(txn.sequence, &put("k", 1, 1))));
     }
 }
+
+#[test]
+fn thousands_of_writes_that_wait_beside_one_scan_are_not_all_visited_at_each_change() {
+    let mut rig = Rig::new(Durability::Volatile);
+    rig.scan(1, KeyRange::new("x".."y")).unwrap();
+    _ = rig.run(2, &put("a", 1, 1));
+    (3..10_003).for_each(|txn| _ = rig.blocked_write(txn, "a"));
+    rig.now += Duration::from_secs(1);
+    rig.serve_requests();
+    rig.end(3, false);
+    assert!(rig.machine.wake_at() >= Some(rig.now + Duration::from_millis(100)));
+}
