@@ -11,4 +11,4 @@ Found by an independent check.
 
 **Fix.** An SDK that stops waiting for a plan sends `Cancel`, and the daemon heeds that until the decision. To send the time that is left with the request to commit would have failed in the same way, if that request was read late.
 
-**Test.** `a_plan_that_its_owner_cancels_after_asking_to_commit_aborts_unless_it_is_decided`, `a_plan_that_is_dropped_after_its_request_to_commit_is_cancelled`, and its twin in Python's `test_giving_way.py`.
+**Test.** `a_plan_that_its_owner_cancels_after_asking_to_commit_aborts_unless_it_is_decided`, `a_plan_that_its_remote_owner_abandons_after_asking_to_commit_aborts`, `a_plan_that_is_dropped_after_its_request_to_commit_is_cancelled`, and its twin in Python's `test_giving_way.py`.

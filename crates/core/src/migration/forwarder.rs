@@ -77,6 +77,13 @@ impl Forwarder {
             _ => return Some(request),
         };
         if !self.is_owner(session, txn) {
+            // The owner of a plan may abandon it after its request to commit.
+            if let (Request::Cancel(_), Some(route)) = (&request, self.routes.get_mut(&txn.birth))
+                && route.has_stand_in(session)
+            {
+                route.forward(cx, session, request);
+                return None;
+            }
             return Some(request);
         }
         if let Request::Call(call) = &request

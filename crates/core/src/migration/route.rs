@@ -60,6 +60,10 @@ impl Route {
         self.owned.contains(&(session, txn))
     }
 
+    pub fn has_stand_in(&self, session: SessionId) -> bool {
+        self.sessions.contains(&session)
+    }
+
     pub fn forward(&mut self, cx: &mut Context, session: SessionId, request: Request) {
         let mut owner = None;
         match request {

@@ -170,6 +170,15 @@ fn plan_at_work() -> (Stage, Process, Process, u64) {
 }
 
 #[test]
+fn a_plan_that_its_remote_owner_abandons_after_asking_to_commit_aborts() {
+    let (mut stage, owner, store, call) = plan_at_work();
+    let txn = stage.host(BIRTH).running_plans().next().unwrap().2;
+    stage.ask(owner, amalgam_wire::local::Cancel { txn });
+    stage.reply(store, call);
+    assert_eq!(stage.finished(owner), Err(Reason::Requested));
+}
+
+#[test]
 fn a_birth_host_that_is_rolled_back_never_says_that_a_committed_plan_has_aborted() {
     let ((mut stage, owner, store, call), (snapshot, ..)) = (plan_at_work(), plan_at_work());
     stage.lose(|_, _, message| is_for_owners(message));
