@@ -11,7 +11,7 @@ Found while the search for sharers was being built.
 ## The fix
 To cancel the writer shows the row in its error. That was built once, and made false victims.
 
-Now a writer that has waited for 1 s behind a possible sharer takes a wider lock, in the adapter. Its statement does not end before all who may share the row, and cannot be asked, have voted or ended. Those waits are real, so the detector may be told of them. Whoever has only locks that keys name is left out unless one of those can be the row.
+Now a writer that has waited for 1 s behind a possible sharer takes a wider lock, in the adapter. Its statement does not end before all who may share the row, and cannot be asked, have voted or ended. Those waits are real, so the detector may be told of them. Whoever has only locks that keys name counts only if it shares every row that can be the one. [One case is left](postgres-sharer-of-one-of-several-rows.md).
 
 ## What it costs
 In that case a writer may wait for a transaction that shares another row of the table, and if that one waits for the writer, one of them is aborted.

@@ -265,12 +265,7 @@ impl Calls {
                 earlier.overtaken.push(write(inserted, kind));
             }
         }
-        if self.all_after(vec![number]).contains(&number) {
-            return Err(race(
-                "parallel calls of its transaction have each written what another had read or written. Make such calls \
-                 one after the other",
-            ));
-        }
+        let is_in_cycle = self.all_after(vec![number]).contains(&number);
         let Some(Call { reads, footprint: own, .. }) = self.by_number.get_mut(&number) else {
             return Ok(());
         };
@@ -287,6 +282,12 @@ impl Calls {
             } else {
                 Trouble::Refused(Reason::Vetoed, why.into())
             });
+        }
+        if is_in_cycle {
+            return Err(race(
+                "parallel calls of its transaction have each written what another had read or written. Make such calls \
+                 one after the other",
+            ));
         }
         let Some(list) = result_list(query) else {
             // It shows nothing, but what it has written may rest on other rows.

@@ -228,7 +228,7 @@ impl Address {
     }
 
     async fn open(&self, stream: Box<dyn Stream>) -> Result<Connection, Trouble> {
-        let (socket, raw) = Socket::new(stream);
+        let (socket, raw, last_error) = Socket::new(stream);
         let era = (self.era.load(Relaxed), self.era.clone());
         let (client, mut socket) = match self.config.connect_raw(socket, NoTls).await {
             Err(error) if error.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE) => {
@@ -238,19 +238,16 @@ impl Address {
         };
         let (alive, life) = watch::channel(None);
         let _socket = Task::spawn(async move {
-            while let Some(message) = poll_fn(|context| socket.poll_message(context)).await {
-                match message {
-                    Ok(AsyncMessage::Notice(it)) if it.routine() == Some(STANDBY_WAIT) => {
+            loop {
+                match poll_fn(|context| socket.poll_message(context)).await {
+                    Some(Ok(AsyncMessage::Notice(it))) if it.routine() == Some(STANDBY_WAIT) => {
                         return;
                     }
-                    Ok(_) => {}
-                    Err(error) => {
-                        let trouble = Trouble::from(error);
-                        _ = alive.send(Some((reason(&trouble), trouble.to_string())));
-                        return;
-                    }
+                    Some(Ok(_)) => {}
+                    Some(Err(_)) | None => break,
                 }
             }
+            _ = alive.send(last_error.take().map(|it| (reason(&it), it.to_string())));
         });
         let defaults = Record::from(client.query_typed_one(DEFAULTS, &[]).await?);
         let version: i32 = defaults.get("version")?;

@@ -37,8 +37,8 @@ impl Footprint {
             own.written.merge(&touched.inserted);
         }
         // Unlocked reads need not fit together.
-        if !touched.read.is_anywhere
-            && !(is_increment && touched.changed.names_all_of(&touched.read))
+        if !(touched.read.is_anywhere
+            || is_increment && touched.changed.names_all_of(&touched.read))
         {
             own.read.merge(&touched.read);
         }

@@ -34,6 +34,19 @@ pub struct Socket {
     for_library: BytesMut,
     /// How many requests have been answered in full.
     answered: u64,
+    last_error: LastError,
+}
+
+/// PostgreSQL's last message, if that was an error. It says why the connection has closed, whoever was given it.
+#[derive(Clone, Default)]
+pub struct LastError(Arc<Mutex<Option<BytesMut>>>);
+
+impl LastError {
+    pub fn take(&self) -> Option<Trouble> {
+        let mut answer = Answer::default();
+        answer.add(lock(&self.0).take()?);
+        answer.into_result().err()
+    }
 }
 
 /// The end for raw requests.
@@ -82,10 +95,21 @@ impl RawSender {
 }
 
 impl Socket {
-    pub fn new(stream: Box<dyn Stream>) -> (Self, RawSender) {
-        let (queue, received, for_library) = Default::default();
+    pub fn new(stream: Box<dyn Stream>) -> (Self, RawSender, LastError) {
+        let (queue, received, for_library, last_error): (_, _, _, LastError) = Default::default();
         let sender = RawSender(Arc::downgrade(&queue));
-        (Self { stream, queue, received, for_library, answered: 0 }, sender)
+        (
+            Self {
+                stream,
+                queue,
+                received,
+                for_library,
+                answered: 0,
+                last_error: last_error.clone(),
+            },
+            sender,
+            last_error,
+        )
     }
 
     /// Gives each whole message that has arrived to whoever asked.
@@ -94,6 +118,9 @@ impl Socket {
         while let Some(length) = whole_message(&self.received) {
             let message = self.received.split_to(length);
             let is_last = message[0] == b'Z';
+            if is_last || message[0] == b'E' {
+                *lock(&self.last_error.0) = (!is_last).then(|| message.clone());
+            }
             match raw.front_mut().filter(|it| it.number == self.answered) {
                 None => self.for_library.unsplit(message),
                 Some(awaited) if !is_last => awaited.answer.add(message),

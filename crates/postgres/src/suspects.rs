@@ -3,7 +3,7 @@
 //! PostgreSQL shows only a row's first sharer, so a cycle through another would never be broken. The [search](crate::sharers)
 //! for those fails if nothing names the row, or if a sharer is itself waiting here and cannot be asked. The writer then
 //! takes a wider lock: its statement does not end before each *suspect* has voted or ended. So the waits that the
-//! detector hears of are true, whoever has the row.
+//! detector hears of are true, whoever has the row. A suspect has locks that no key names, or shares every row that can be the one.
 
 use std::{
     sync::{Arc, Weak},
@@ -44,19 +44,21 @@ pub async fn find<'a>(
     let has_one_holder = wanted.as_ref().is_some_and(|it| {
         it.mode == Mode::Shared || lock(&first.rows.held).get(&it.row) == Some(&Mode::Exclusive)
     });
-    if has_one_holder || search.age() < DELAY {
+    // It may be waiting for a key that the first has inserted.
+    let may_want_no_row = search.lacks_row() && first.may_have_written();
+    if has_one_holder || may_want_no_row || search.age() < DELAY {
         return Ok(());
     }
+    // Only a writer that shares the row itself has no lock which names it.
+    let mut candidates = first.rows.shared();
+    candidates.retain(|it| search.lacks_row() && waiter.rows.shares(it));
     let mut found = Vec::new();
     for row in adapter.watch.lookout.ask(adapter, SHARERS_OF_TABLES, &[pid, first_pid]).await? {
         let (Some(other), is_referred_to) = (part_at(&row.get(0)?), row.get(1)?) else { continue };
         let has_unnamed =
-            |it: &Part| lock(&it.rows.reach).is_anywhere || is_referred_to && it.may_have_written();
-        let shared = other.rows.shared();
-        let may_have_it_by_name = wanted.is_none()
-            && !shared.is_empty()
-            && (has_unnamed(first) || shared.iter().any(|it| first.rows.shares(it)));
-        if !search.can_ask(other) && (has_unnamed(other) || may_have_it_by_name) {
+            lock(&other.rows.reach).is_anywhere || is_referred_to && other.may_have_written();
+        let has_all = !candidates.is_empty() && candidates.iter().all(|it| other.rows.shares(it));
+        if !search.can_ask(other) && (has_unnamed || has_all) {
             found.push(Arc::downgrade(other));
         }
     }

@@ -1,6 +1,6 @@
 //! Faults that are still open. Each test is expected to fail.
 
-use crate::fleet::{Fleet, bump, sql};
+use crate::fleet::{Fleet, assert_broken, bump, first_abort, get, sql, tea};
 
 // Known issue: journal/bugs/postgres-deferred-wait-times-out.md
 #[tokio::test]
@@ -17,6 +17,22 @@ async fn a_deferred_constraint_may_wait_until_its_deadline() {
         && error.to_string().contains("SET CONSTRAINTS");
     assert!(is_cut_short, "another abort: {error}");
     panic!("it aborted long before its deadline");
+}
+
+// Known issue: journal/bugs/postgres-sharer-of-one-of-several-rows.md
+#[tokio::test]
+#[should_panic(expected = "through one of two rows: Some(Timeout)")]
+async fn a_cycle_through_a_second_sharer_is_broken_although_either_of_two_rows_may_be_meant() {
+    let fleet = Fleet::start(4).await;
+    let (bystander, sharer, writer) =
+        (fleet.begin().await, fleet.begin().await, fleet.begin_briefly().await);
+    for (txn, cell) in [(&bystander, 1), (&bystander, 0), (&sharer, 0), (&writer, 0), (&writer, 1)]
+    {
+        sql(txn, 1, &get(cell)).await.unwrap();
+    }
+    tea(&writer).await.unwrap();
+    let row = async { sql(&writer, 1, "UPDATE cells SET n = 1 WHERE id < 1").await.map(drop) };
+    assert_broken("through one of two rows", first_abort(tea(&sharer), row).await);
 }
 
 // Known issue: journal/bugs/postgres-doubt-holds-up-a-snapshot.md

@@ -222,3 +222,17 @@ async fn logins_go_on_although_the_proxys_own_connection_is_silent() {
     crate::fleet::signal("-CONT", &checker);
     second.unwrap();
 }
+
+#[tokio::test]
+async fn a_transaction_timeout_in_mid_statement_is_a_timeout() {
+    let (fleet, proxy) = Proxy::start().await;
+    let client = proxy.joining().await;
+    if ask(&client, "SHOW server_version_num").await.as_str() < "170000" {
+        return println!("skipped: transaction_timeout needs PostgreSQL 17");
+    }
+    let lines = ["SET LOCAL transaction_timeout = 200", "SELECT pg_sleep(30)"];
+    let by_proxy = joined(&*fleet.begin().await, &client, &lines.join(";")).await;
+    for ended in [by_proxy, sql(&*fleet.begin().await, 2, &lines.join("\n")).await] {
+        assert_eq!(ended.unwrap_err().reason(), Some(Reason::Timeout));
+    }
+}
