@@ -61,4 +61,6 @@ So more cycles end before their deadlines, but **that does not end the thrashing
 
 Since then the search asks only those who may have the row: their keys or tables meet the waiter's, or they have written and a foreign key's lock would stop it. With eight idle transactions, it asks two in place of eight. The test is `the_search_for_a_rows_sharers_asks_nobody_whose_keys_name_other_rows`. The audit's scenario was not run again.
 
-Only the audit shows the thrashing itself. `readers_that_can_yield_are_turned_away_from_a_long_queue_for_a_row` counts one thing that feeds it, and is expected to fail: readers behind one writer take every connection, and none is turned away.
+Readers behind one writer could take every connection, and none was turned away. Now a reader counts in a row's queue while another transaction has that row exclusively. The test is `readers_that_can_yield_are_turned_away_from_a_long_queue_for_a_row`, which was the expected failure.
+
+Only the audit shows the thrashing itself, and its scenario has not been run since on a machine that was quiet enough to judge it. So this stays open.
