@@ -96,7 +96,7 @@ pub(super) enum Work {
     Create { file: u64, label: Label, is_vacant: bool },
     Relabel { file: u64, label: Label, is_vacant: bool },
     // Forces go on meanwhile in the files that are `in_use`.
-    Mark { in_use: Vec<(u64, Label)>, spare: Option<(u64, Label)> },
+    Mark { in_use: Vec<(u64, Label)>, spare: Option<Box<(u64, Label)>> },
     Remove { files: Vec<u64> },
     Measure,
     // Drivers only execute this as it is. It may be either copy of a force, or both.
@@ -200,7 +200,7 @@ impl Work {
                 write_durably(storage, file, 0, &label.encode_for_spare(is_vacant))?;
                 Done::Labelled { file, label, free_bytes: storage.free_bytes() }
             }
-            Self::Mark { ref in_use, spare } => {
+            Self::Mark { ref in_use, ref spare } => {
                 for &(file, label) in in_use {
                     match storage.write(file, 0, &label.encode()) {
                         // The rest of its page is unreadable. A start sees that, and others name the end.
@@ -210,7 +210,7 @@ impl Work {
                     storage.sync(file)?;
                 }
                 let relabel = |(file, label)| Self::Relabel { file, label, is_vacant: false };
-                spare.map_or(Self::Measure, relabel).execute(storage)?
+                spare.as_deref().copied().map_or(Self::Measure, relabel).execute(storage)?
             }
             Self::Retry(ref work) => work.execute(storage)?,
             Self::Measure => Done::Measured { free_bytes: storage.free_bytes() },

@@ -215,7 +215,7 @@ impl Segments {
         head: u64,
     ) -> Work {
         self.busy = true;
-        let spare = self.has_spare(head).then(|| self.borrow_last_spare(marks));
+        let spare = self.has_spare(head).then(|| self.borrow_last_spare(marks).into());
         let durable = marks.durable.max(self.identity.start_of(forced));
         let labelled = |segment| {
             let label = self.next_label(Marks { durable, ..self.recorded });

@@ -60,12 +60,15 @@ pub struct Ring {
     errands: Sender<Errand>,
     opened: Receiver<(Lane, io::Result<Tail>)>,
     /// By offset and lane. Never dropped, since the kernel would then write freed memory over good frames.
-    under_way: ManuallyDrop<FxHashMap<u64, (Force, Pages, Arc<File>)>>,
+    under_way: ManuallyDrop<FxHashMap<u64, UnderWay>>,
     /// The answers for copies that are durable, each with the key of the other. One alone changes nothing.
     half_done: Vec<(u64, DiskReply)>,
     /// That of small writes which are over.
     spare_memory: Vec<Vec<u8>>,
 }
+
+/// A force, with the memory and the file that the kernel needs for it.
+type UnderWay = (Force, Pages, Arc<File>);
 
 enum Errand {
     /// A lane's file, whose next force starts at this offset.
