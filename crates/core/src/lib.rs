@@ -6,6 +6,7 @@
 extern crate amalgam_planted;
 
 pub mod backup;
+mod by_session;
 mod comparison;
 mod context;
 mod failover;

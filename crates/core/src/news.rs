@@ -13,6 +13,7 @@
 //!
 //! A message carries only what has [changed](changes) since the last one to the same host, and two digests. By
 //! those the receiver sees that it has missed an update. It then holds that sender's messages, and asks for all.
+//! A digest only names a table, so hosts need not compute it alike. 0.4.0 does it otherwise, which costs at most one such question.
 //!
 //! A first message would carry a row for every host. In a wide fleet it carries none once the news has spread, since the
 //! receiver most likely has the same table. There the changes also go [packed](tape), since each crosses every link.
@@ -23,11 +24,12 @@ mod tape;
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    ops::Range,
     time::Duration,
 };
 
 use amalgam_wire::{
-    HostId, TxnId,
+    HostId, Stamp, TxnId,
     peer::{AskNews, Message, NewsUpdate},
     record::NewsRow,
 };
@@ -64,6 +66,7 @@ pub(crate) struct Newsfeed {
     record_bytes_max: usize,
     /// The hosts of which others have lately said that a term has ended.
     deposed: Vec<HostId>,
+    unheeded: Unheeded,
     /// The version and the digest that each peer was last sent.
     told: FxHashMap<HostId, (u64, u64)>,
     /// The latest digest of each peer's news of which this host has all.
@@ -72,6 +75,15 @@ pub(crate) struct Newsfeed {
     last_ledger: u64,
     held: BTreeMap<HostId, Held>,
     released: VecDeque<(HostId, Message)>,
+}
+
+/// What the news has added since the host last stopped the transactions that it dooms.
+#[derive(Default)]
+pub(crate) struct Unheeded {
+    /// The hosts that have a new term.
+    pub terms: Vec<HostId>,
+    /// The transactions that have died, by birth host.
+    pub deaths: Vec<(HostId, Range<Stamp>)>,
 }
 
 struct Held {
@@ -119,8 +131,14 @@ impl Newsfeed {
         if (1..row.term).contains(&self.news.term(row.host)) {
             self.deposed.push(row.host);
         }
-        if self.news.merge(&row) {
-            self.changes.note(&row);
+        if self.news.term(row.host) < row.term {
+            self.unheeded.terms.push(row.host);
+        }
+        let stamp = |sequence| Stamp { term: row.term, sequence };
+        let on_death =
+            |it: Range<u64>| self.unheeded.deaths.push((row.host, stamp(it.start)..stamp(it.end)));
+        if self.news.merge_noting(&row, on_death) {
+            self.changes.note(&row, self.news.ranges(row.host));
             self.tape.note(&row);
             self.agreeing = 0;
             if self.is_logging && !planted!("news-unlogged") {
@@ -141,6 +159,10 @@ impl Newsfeed {
 
     pub fn take_deposed(&mut self) -> impl Iterator<Item = HostId> {
         self.deposed.drain(..)
+    }
+
+    pub fn take_unheeded(&mut self) -> Unheeded {
+        mem::take(&mut self.unheeded)
     }
 
     pub fn declare_dead(&mut self, txn: TxnId, replicas: &mut Replicas) {

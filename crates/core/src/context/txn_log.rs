@@ -13,7 +13,7 @@ use amalgam_wire::{
 use super::Groups;
 use crate::{
     Config, Outbox, Time,
-    ledger::Ledger,
+    ledger::{Ledger, Open},
     replica::{Haste, Replicas, Standing, Ticket},
 };
 
@@ -150,10 +150,8 @@ impl TxnLog<'_> {
     /// the terms that it covers.
     pub fn settled(&self, birth: HostId) -> Option<Settled> {
         let ledger = self.ledger();
-        let born_there =
-            ledger.open().range(TxnId::none_at(birth)..).take_while(|(txn, _)| txn.birth == birth);
         let in_doubt =
-            born_there.filter(|(_, open)| open.prepared && !planted!("release-in-doubt"));
+            self.open_of(birth).filter(|(_, open)| open.prepared && !planted!("release-in-doubt"));
         let settled = Settled {
             birth,
             position: ledger.ballots().last(),
@@ -161,6 +159,12 @@ impl TxnLog<'_> {
             after_term: ledger.gap_term().filter(|_| !planted!("release-in-a-gap")),
         };
         (birth != self.config.host).then_some(settled)
+    }
+
+    /// The transactions of one birth host that have records or a vote in the ledger, and no end.
+    pub fn open_of(&self, birth: HostId) -> impl Iterator<Item = (&TxnId, &Open)> {
+        let later = self.ledger().open().range(TxnId::none_at(birth)..);
+        later.take_while(move |(txn, _)| txn.birth == birth)
     }
 
     /// The logs of other hosts.

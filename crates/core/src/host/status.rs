@@ -43,6 +43,11 @@ impl Host {
         logged.chain(running).chain(self.fencing.awaited()).collect()
     }
 
+    /// How often it has looked at a transaction. Tests measure the cost of an event by this.
+    pub fn steps(&self) -> u64 {
+        self.txns.table().visits()
+    }
+
     /// The hosts that have not said that their own logs have the commits which this one holds.
     pub fn holds_redo_of(&self) -> BTreeSet<HostId> {
         self.cx.replicas.own_ledger().held().iter().map(|part| part.host).collect()

@@ -239,7 +239,7 @@ impl Forwarder {
 
     pub fn handle_disconnected(&mut self, cx: &mut Context, session: SessionId) {
         self.routes.values_mut().for_each(|it| it.handle_disconnected(cx, session));
-        self.lost.retain(|(owner, _), _| *owner != session);
+        self.lost.extract_if(crate::by_session::txns_of(session), |_, _| true).for_each(drop);
         self.paused.retain(|it| it.session != session);
     }
 

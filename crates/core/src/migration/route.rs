@@ -16,7 +16,7 @@ use super::{
     asked::Asked,
     channel::{Arrival, Channel},
 };
-use crate::{Outbox, SessionId, Time, context::Context};
+use crate::{Outbox, SessionId, Time, by_session, context::Context};
 
 /// A channel that has had no transaction for this long is closed.
 const LINGER: Duration = Duration::from_secs(1);
@@ -124,8 +124,8 @@ impl Route {
 
     pub fn handle_disconnected(&mut self, cx: &mut Context, session: SessionId) {
         if self.sessions.remove(&session) {
-            self.owned.retain(|(owner, _)| *owner != session);
-            self.asked.retain(|(owner, _), _| *owner != session);
+            self.owned.extract_if(by_session::txns_of(session), |_| true).for_each(drop);
+            self.asked.extract_if(by_session::numbers_of(session), |_, _| true).for_each(drop);
             self.send(cx, OwnerRequest { connection: session.0, request: None, owner: None });
         }
     }

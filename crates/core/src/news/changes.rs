@@ -9,8 +9,8 @@ use amalgam_wire::{HostId, record::NewsRow};
 
 use crate::ledger::News;
 
-/// So many ranges are remembered for each row. A peer that has missed more is sent the whole row.
-const RANGES_MAX: usize = 32;
+/// So many ranges are remembered for each row, or as many as it has. A peer that has missed more is sent the whole row.
+const RANGES_MIN: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Changes {
@@ -38,13 +38,13 @@ impl Changes {
         self.rows.len() as u32
     }
 
-    /// This has been merged into the table.
-    pub fn note(&mut self, added: &NewsRow) {
+    /// This has been merged into the table, whose row now has so many `ranges`.
+    pub fn note(&mut self, added: &NewsRow, ranges: usize) {
         self.version += 1;
         let (version, row) = (self.version, self.rows.entry(added.host).or_default());
         row.changed_at = version;
         row.ranges.extend(added.dead.chunks_exact(2).map(|ends| (version, [ends[0], ends[1]])));
-        if row.term != added.term || row.ranges.len() > RANGES_MAX {
+        if row.term != added.term || row.ranges.len() > RANGES_MIN.max(ranges) {
             (row.term, row.complete_after) = (added.term, version);
             row.ranges.clear();
         }
@@ -76,7 +76,7 @@ mod tests {
 
     fn learn(changes: &mut Changes, news: &mut News, told: &NewsRow) {
         if let Some(added) = news.unknown(told).filter(|it| news.merge(it)) {
-            changes.note(&added);
+            changes.note(&added, news.ranges(added.host));
         }
     }
 

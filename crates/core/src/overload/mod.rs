@@ -225,7 +225,7 @@ impl Admission {
 
     pub fn handle_disconnected(&mut self, session: SessionId) {
         self.user_of_session.remove(&session);
-        self.queue.extract(|it| it.session == session);
+        self.queue.forget(session);
     }
 
     /// The next request that may begin. `is_away` says whether a call to a host would fail at once.

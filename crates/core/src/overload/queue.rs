@@ -13,7 +13,7 @@ use amalgam_wire::{HostId, Marks, NEVER_BEGUN, TxnId, local::Begin};
 use rustc_hash::FxHashMap;
 
 use super::{retries::PAUSE_MAX, window::FEW};
-use crate::{SessionId, Time};
+use crate::{SessionId, Time, by_session};
 
 /// A request that has been due for this long is backlog.
 pub(super) const FRESH: Duration = Duration::from_millis(100);
@@ -52,6 +52,8 @@ pub(super) struct Queue {
     requests: BTreeMap<Place, Request>,
     /// Those that wait in a line.
     in_line: FxHashMap<TxnId, Place>,
+    /// When each is due, by its session and its number.
+    by_session: BTreeMap<(SessionId, u64), Time>,
     arrivals: u64,
     /// How many of the backlog have begun in this epoch.
     pub backlog_begun: usize,
@@ -67,6 +69,7 @@ impl Queue {
         if let Line::Waiting(txn) = request.line {
             self.in_line.insert(txn, (due, self.arrivals));
         }
+        self.by_session.insert((request.session, self.arrivals), due);
         self.requests.insert((due, self.arrivals), request);
         (due, self.arrivals)
     }
@@ -77,6 +80,7 @@ impl Queue {
 
     pub fn take(&mut self, place: Place) -> Option<Request> {
         let request = self.requests.remove(&place)?;
+        self.by_session.remove(&(request.session, place.1));
         if let Line::Waiting(txn) = request.line {
             self.in_line.remove(&txn);
         }
@@ -127,6 +131,12 @@ impl Queue {
                 && session.is_none_or(|only| only == it.session)
         })?;
         self.take(place)
+    }
+
+    pub fn forget(&mut self, session: SessionId) {
+        let own = self.by_session.range(by_session::numbers_of(session));
+        let places = Vec::from_iter(own.map(|(&(_, number), &due)| (due, number)));
+        places.into_iter().for_each(|place| _ = self.take(place));
     }
 
     pub fn extract(&mut self, is_it: impl Fn(&Request) -> bool) -> Vec<Request> {

@@ -14,6 +14,7 @@ use super::{
     branch::{Branch, Target},
     calls::Caller,
     causes::{already_ended, lost_its_part, unknown_cause},
+    index::Tie,
     proofs::{Basis, digest_of},
     waiver::Waiver,
 };
@@ -127,7 +128,9 @@ impl Manager {
     pub fn handle_link_lost(&mut self, cx: &mut TxnContext, peer: HostId) {
         let is_affected =
             |it: &Branch| it.txn().birth == peer || it.awaited().any(|host| host == peer);
-        self.step_all(cx, is_affected, |it, cx, shared| it.handle_link_lost(cx, shared, peer));
+        self.step_tied(cx, &[Tie::Host(peer)], is_affected, |it, cx, shared| {
+            it.handle_link_lost(cx, shared, peer)
+        });
     }
 
     /// A return or a vote has its proof, or has waited too long for that.
@@ -248,7 +251,7 @@ impl Manager {
             self.shared.clocks.note_arrival(cx.now, call);
             self.table.insert(Branch::subordinate(cx.now, self.shared.next_stamp(), from, call));
         }
-        self.table.get_mut(txn).ok_or_else(already_ended)?.accept_call(cx, from, call)
+        self.table.change(txn, |it| it.accept_call(cx, from, call)).ok_or_else(already_ended)?.0
     }
 
     fn handle_prepare(&mut self, cx: &mut TxnContext, from: HostId, prepare: Prepare) {

@@ -23,6 +23,7 @@
 //! All of them see the host through a [`TxnContext`]. They pass the signs of load on, and only [`batching`] and a
 //! [`watcher`] change what is sent because of them.
 
+mod aborted;
 mod batching;
 mod branch;
 mod calls;
@@ -32,11 +33,13 @@ mod clocks;
 mod coordinator;
 mod credentials;
 mod early;
+mod index;
 mod left;
 mod messages;
 mod observed;
 mod participant;
 mod planned;
+mod postponed;
 mod proofs;
 mod recovery;
 mod requests;
@@ -55,12 +58,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::{
     batching::Batching, branch::Branch, calls::tokens::Bearers, causes::not_open,
-    coordinator::owner::Owner, recovery::forget::Forgetter, shared::Shared,
+    coordinator::owner::Owner, index::Tie, recovery::forget::Forgetter, shared::Shared,
 };
 pub(crate) use self::{shared::Event, snapshots::refusal_for_snapshot, table::Table};
 use crate::{
     SessionId, Time,
     context::{LogHealth, TxnContext},
+    news::Unheeded,
     replica::Ticket,
 };
 
@@ -71,6 +75,8 @@ const DEAD_RANGES_MAX: usize = 8;
 const WATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// And this often, those that have long stood still.
 const WATCH_INTERVAL_SETTLED: Duration = Duration::from_millis(50);
+/// A larger table is looked over in shares of about this size, one in each interval, so that no turn is long.
+const WATCH_SHARE: usize = 4096;
 
 /// A log that has forced nothing for this long is taken to hang, although its replicas answer.
 const FORCE_TIME_MAX: Duration = Duration::from_secs(3);
@@ -104,10 +110,22 @@ pub(crate) struct Manager {
     forgetter: Forgetter,
     /// The version of the news that all branches have been checked against.
     heeded_news: u64,
+    /// Before this version, the news is compacted only if that is sure to succeed.
+    compact_news_at: u64,
     watch_at: Time,
     watch_settled_at: Time,
+    round: WatchRound,
     /// How many batches were forced when the log was first seen to wait for the next, and when that was.
     unforced_since: Option<(u64, Time)>,
+}
+
+/// One look at every branch.
+#[derive(Default)]
+struct WatchRound {
+    shares: usize,
+    /// How many of them have had their look.
+    done: usize,
+    settled_too: bool,
 }
 
 impl Manager {
@@ -163,20 +181,31 @@ impl Manager {
         self.compact_news(cx);
         cx.news.take_deposed().for_each(|host| cx.peers.note_deposed(cx.now, host));
         self.heeded_news = cx.news.version();
-        for txn in self.table.select(|branch| branch.is_doomed(cx.news.table())) {
+        let Unheeded { terms, deaths } = cx.news.take_unheeded();
+        let news = cx.news.table();
+        let mut doomed = Vec::new();
+        for host in terms {
+            doomed.extend(
+                self.table.select_tied(&[Tie::Host(host)], |it| it.has_lost_term(host, news)),
+            );
+        }
+        doomed.extend(deaths.into_iter().flat_map(|(birth, dead)| self.table.born_at(birth, dead)));
+        for txn in doomed {
             self.step(cx, txn, |it, cx, shared| it.handle_doom(cx, shared, None));
         }
     }
 
-    /// Fills the holes between this host's dead transactions, with those that have ended anyway.
-    fn compact_news(&self, cx: &mut TxnContext) {
-        let host = cx.config.host;
-        let Some(row) =
-            cx.news.table().row(host).filter(|row| row.dead.len() > 2 * DEAD_RANGES_MAX)
-        else {
+    /// Fills the holes between this host's dead transactions, with those that have ended anyway, if that halves its row.
+    /// A try looks at the row and at the roots, so after one in vain the next waits for news in proportion.
+    fn compact_news(&mut self, cx: &mut TxnContext) {
+        let (host, version) = (cx.config.host, cx.news.version());
+        let (ranges, roots) = (cx.news.table().ranges(host), self.table.roots());
+        if ranges <= DEAD_RANGES_MAX || ranges < 2 * (roots + 1) && version < self.compact_news_at {
             return;
-        };
-        let dead = self.table.ended_roots(row.term, row.dead[row.dead.len() - 1]);
+        }
+        self.compact_news_at = version + (roots / DEAD_RANGES_MAX) as u64;
+        let Some(row) = cx.news.table().row(host) else { return };
+        let dead = self.table.ended_roots(host, row.term, row.dead[row.dead.len() - 1]);
         if 2 * dead.len() <= row.dead.len() {
             cx.learn_news(&NewsRow { dead, ..row });
         }
@@ -211,6 +240,9 @@ impl Manager {
         if self.watch_at <= cx.now {
             self.watch(cx);
         }
+        for txn in self.shared.postponed.resume(cx.now) {
+            self.step(cx, txn, Branch::advance_abort);
+        }
         self.release_calls(cx);
         self.shared.proofs.flush(cx);
         self.advance_branches(cx);
@@ -233,6 +265,7 @@ impl Manager {
             self.forgetter.wake_at(),
             self.shared.proofs.wake_at(),
             self.batching.wake_at(),
+            self.shared.postponed.wake_at(),
         ]
         .into_iter()
         .flatten()
@@ -280,7 +313,7 @@ impl Manager {
             (proofs.is_empty() && self.forgetter.is_idle(), "a proof, a force or a confirmation"),
         ];
         (others.into_iter().filter(|(is_gone, _)| !is_gone).map(|(_, what)| what.into()))
-            .chain(self.shared.aborted.keys().map(|txn| format!("the abort of {txn}")))
+            .chain(self.shared.aborted.txns().map(|txn| format!("the abort of {txn}")))
             .chain(self.table.iter().map(|branch| format!("a branch of {}", branch.txn())))
     }
 
@@ -291,9 +324,8 @@ impl Manager {
         txn: TxnId,
         step: impl FnOnce(&mut Branch, &mut TxnContext, &mut Shared) -> T,
     ) -> Option<T> {
-        let branch = self.table.get_mut(txn)?;
         let ticket = cx.log.last_ticket();
-        let result = step(branch, cx, &mut self.shared);
+        let (result, branch) = self.table.change(txn, |it| step(it, cx, &mut self.shared))?;
         if cx.log.last_ticket() > ticket {
             batching::hurry_if_contended(cx, txn);
         }
@@ -327,7 +359,7 @@ impl Manager {
             .into_iter()
             .for_each(|it| it.set_owner(Owner::Gone));
         self.fail(cx, heir, abort);
-        self.shared.aborted.remove(&heir);
+        self.shared.aborted.remove(heir);
     }
 
     /// Takes a step in every branch that is wanted.
@@ -338,6 +370,19 @@ impl Manager {
         step: impl Fn(&mut Branch, &mut TxnContext, &mut Shared),
     ) {
         for txn in self.table.select(is_wanted) {
+            self.step(cx, txn, &step);
+        }
+    }
+
+    /// The same, if every wanted branch has one of these ties.
+    fn step_tied(
+        &mut self,
+        cx: &mut TxnContext,
+        ties: &[Tie],
+        is_wanted: impl Fn(&Branch) -> bool,
+        step: impl Fn(&mut Branch, &mut TxnContext, &mut Shared),
+    ) {
+        for txn in self.table.select_tied(ties, is_wanted) {
             self.step(cx, txn, &step);
         }
     }
@@ -398,9 +443,22 @@ impl Manager {
         self.shared.inquiries.expire(cx);
         self.shared.untold.watch(cx);
         self.bearers.watch(cx);
-        let settled_too = self.watch_settled_at <= now;
-        if settled_too {
-            self.watch_settled_at = now + WATCH_INTERVAL_SETTLED;
+        if self.round.done == self.round.shares {
+            self.begin_round(cx);
+        }
+        let WatchRound { shares, done, settled_too } = self.round;
+        self.round.done += 1;
+        let share = self.table.share(done, shares).filter(|it| it.needs_watching(now, settled_too));
+        for txn in Vec::from_iter(share.map(Branch::txn)) {
+            self.step(cx, txn, Branch::watch);
+        }
+    }
+
+    fn begin_round(&mut self, cx: &mut TxnContext) {
+        let shares = 1 + self.table.len() / WATCH_SHARE;
+        self.round = WatchRound { shares, done: 0, settled_too: self.watch_settled_at <= cx.now };
+        if self.round.settled_too {
+            self.watch_settled_at = cx.now + WATCH_INTERVAL_SETTLED * shares as u32;
             if self.log_hangs(cx) {
                 let host = cx.config.host;
                 let abort = Abort::lost(host, format!("the log of host {host} hangs"));
@@ -409,6 +467,5 @@ impl Manager {
                 });
             }
         }
-        self.step_all(cx, |branch| branch.needs_watching(now, settled_too), Branch::watch);
     }
 }

@@ -23,6 +23,7 @@ use super::{
         RECEIPTS_SINCE,
         owner::{Owner, refuse},
     },
+    index::Tie,
 };
 use crate::{
     SessionId, Time,
@@ -183,7 +184,9 @@ impl Manager {
     /// Aborts the transactions that a server has written for, and that have not asked to commit.
     pub fn abort_writers(&mut self, cx: &mut TxnContext, server: ServerId, abort: &Abort) {
         let is_writer = |it: &Branch| it.is_at_work_with_records_of(server);
-        self.step_all(cx, is_writer, |it, cx, shared| it.fail(cx, shared, abort.clone()));
+        self.step_tied(cx, &[Tie::Server(server)], is_writer, |it, cx, shared| {
+            it.fail(cx, shared, abort.clone())
+        });
     }
 
     /// A process has gone. If it was a server, so have its locks.
@@ -196,17 +199,20 @@ impl Manager {
         if let Some(server) = server {
             let is_involved =
                 |it: &Branch| it.has_participant(server) || it.calls().involve(session, server);
-            self.step_all(cx, is_involved, |it, cx, shared| {
-                it.handle_server_lost(cx, shared, (session, server))
-            });
+            self.step_tied(
+                cx,
+                &[Tie::Server(server), Tie::Session(session)],
+                is_involved,
+                |it, cx, shared| it.handle_server_lost(cx, shared, (session, server)),
+            );
         }
         let is_owned =
             |it: &Branch| it.owner().is_some_and(|owner| owner.session() == Some(session));
-        self.step_all(cx, is_owned, |root, cx, shared| {
+        self.step_tied(cx, &[Tie::Session(session)], is_owned, |root, cx, shared| {
             root.set_owner(Owner::Gone);
             root.fail(cx, shared, Abort::new(Reason::Requested, "its owner has gone"));
         });
-        self.shared.aborted.retain(|_, (owner, _)| *owner != session);
+        self.shared.aborted.forget_owner(session);
         self.id_hiders.remove(&session);
     }
 
@@ -310,15 +316,16 @@ impl Manager {
             let Owner::HandedOver(secret) = coordinator.owner() else { return None };
             is_same(&secret, &token.secret).then_some(())?;
             root.credentials.note_owner(cx, session);
-            Some((timeout_ms, root.coordinator_mut()?))
+            Some((timeout_ms, root.coordinator()?))
         });
         let Some((timeout_ms, coordinator)) = offered else {
             let why = "the token is used, forged or another host's, or its transaction is over";
             return cx.refuse(session, tag, why);
         };
         cx.out.count("hand_overs");
-        coordinator.set_owner(Owner::Working(session));
-        cx.notify(session, Begun { timeout_ms: Some(timeout_ms), ..coordinator.begun(tag) });
+        let begun = Begun { timeout_ms: Some(timeout_ms), ..coordinator.begun(tag) };
+        self.table.change(begun.txn, |root| root.set_owner(Owner::Working(session)));
+        cx.notify(session, begun);
     }
 
     fn issue(
@@ -415,14 +422,14 @@ impl Manager {
     }
 
     pub(super) fn why_no_part(&self, session: SessionId, txn: TxnId) -> Abort {
-        match self.shared.aborted.get(&txn) {
-            Some((owner, abort)) if *owner == session => abort.clone(),
-            _ => Abort::new(Reason::Failure, "the caller has no part in it, or no longer"),
+        match self.shared.aborted.get(session, txn) {
+            Some(abort) => abort.clone(),
+            None => Abort::new(Reason::Failure, "the caller has no part in it, or no longer"),
         }
     }
 
     fn take_abort(&mut self, session: SessionId, txn: TxnId) -> Option<Abort> {
-        self.shared.aborted.get(&txn).filter(|(owner, _)| *owner == session)?;
-        self.shared.aborted.remove(&txn).map(|(_, abort)| abort)
+        self.shared.aborted.get(session, txn)?;
+        self.shared.aborted.remove(txn)
     }
 }

@@ -6,11 +6,13 @@ use amalgam_wire::{Abort, Stamp, TxnId};
 use rustc_hash::FxHashMap;
 
 use super::{
+    aborted::Aborted,
     causes::not_open,
     clocks::Clocks,
     early::EarlyLocks,
     left::Left,
     participant::{held::HeldCalls, untold::Untold},
+    postponed::Postponed,
     proofs::Proofs,
     recovery::inquiries::Inquiries,
 };
@@ -39,11 +41,11 @@ pub(crate) struct Shared {
     pub proofs: Proofs,
     pub untold: Untold,
     pub left: Left,
+    pub postponed: Postponed,
     pub early: EarlyLocks,
     pub clocks: Clocks,
     pub inquiries: Inquiries,
-    /// Transactions born here that have aborted, until their owners have heard why.
-    pub aborted: FxHashMap<TxnId, (SessionId, Abort)>,
+    pub aborted: Aborted,
     pub events: VecDeque<Event>,
 }
 

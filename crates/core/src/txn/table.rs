@@ -1,6 +1,6 @@
 //! The transaction table: every branch on this host, and the ids that it has given out.
 
-use std::hash::BuildHasher;
+use std::{cell::Cell, hash::BuildHasher, ops::Range};
 
 use amalgam_wire::{
     HostId, Lsn, Outcome, Stamp, TxnId,
@@ -9,7 +9,11 @@ use amalgam_wire::{
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::{branch::Branch, recovery::inquiries::Branches};
+use super::{
+    branch::Branch,
+    index::{Index, Tie},
+    recovery::inquiries::Branches,
+};
 use crate::{
     Time,
     context::TxnContext,
@@ -19,10 +23,15 @@ use crate::{
 
 /// Two histories of a term with ten million transactions each share an id once in 50,000 times.
 const FIRST_SEQUENCES: u64 = 1_000_000_000_000;
+/// A debug build compares the index with a scan while there are at most so many branches.
+const CHECKED_MAX: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Table {
     branches: FxHashMap<TxnId, Box<Branch>>,
+    index: Index,
+    /// How often a branch has been looked at.
+    visits: Cell<u64>,
     roots: usize,
     /// The last id that was given out. Its term is the last in which this host opened, or 0.
     last: Stamp,
@@ -69,34 +78,96 @@ impl Table {
         self.last_age
     }
 
-    pub(super) fn insert(&mut self, branch: Branch) {
+    pub(super) fn insert(&mut self, mut branch: Branch) {
         self.roots += usize::from(branch.is_root());
+        branch.note_first_ties();
+        self.index.update(branch.txn(), branch.ties());
         let earlier = self.branches.insert(branch.txn(), branch.into());
         assert!(earlier.is_none(), "a transaction has one branch on a host");
     }
 
     pub(super) fn remove(&mut self, txn: TxnId) -> Option<Box<Branch>> {
-        self.branches.remove(&txn).inspect(|branch| self.roots -= usize::from(branch.is_root()))
+        let mut branch = self.branches.remove(&txn)?;
+        self.roots -= usize::from(branch.is_root());
+        self.index.remove(txn, branch.ties());
+        Some(branch)
     }
 
     pub(super) fn get(&self, txn: TxnId) -> Option<&Branch> {
+        visit(&self.visits);
         self.branches.get(&txn).map(Box::as_ref)
     }
 
+    /// For a change that gives the branch no new [`Tie`]. Any other goes through [`Self::change`].
     pub(super) fn get_mut(&mut self, txn: TxnId) -> Option<&mut Branch> {
+        visit(&self.visits);
         self.branches.get_mut(&txn).map(Box::as_mut)
     }
 
+    /// Changes a branch, if there is one, and keeps the index true.
+    pub(super) fn change<T>(
+        &mut self,
+        txn: TxnId,
+        change: impl FnOnce(&mut Branch) -> T,
+    ) -> Option<(T, &mut Branch)> {
+        visit(&self.visits);
+        let branch = self.branches.get_mut(&txn)?;
+        let result = change(branch);
+        self.index.update(txn, branch.ties());
+        Some((result, branch))
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = &Branch> {
-        self.branches.values().map(Box::as_ref)
+        self.branches.values().map(Box::as_ref).inspect(|_| visit(&self.visits))
     }
 
-    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Branch> {
-        self.branches.values_mut().map(Box::as_mut)
+    /// One of so many parts of the table, which are about equal. A branch stays in its part.
+    pub(super) fn share(&self, number: usize, shares: usize) -> impl Iterator<Item = &Branch> {
+        let is_in = move |txn: &TxnId| FxBuildHasher.hash_one(txn) as usize % shares == number;
+        let share = self.branches.iter().filter(move |(txn, _)| is_in(txn));
+        share.map(|(_, branch)| branch.as_ref()).inspect(|_| visit(&self.visits))
     }
 
+    /// This looks at every branch, so it is not for anything that can happen in a burst.
     pub(super) fn select(&self, is_wanted: impl Fn(&Branch) -> bool) -> Vec<TxnId> {
         self.iter().filter(|branch| is_wanted(branch)).map(Branch::txn).collect()
+    }
+
+    /// The same, if every wanted branch has one of these ties. It looks at no others.
+    pub(super) fn select_tied(
+        &self,
+        ties: &[Tie],
+        is_wanted: impl Fn(&Branch) -> bool,
+    ) -> Vec<TxnId> {
+        let tied = ties.iter().flat_map(|&tie| self.tied_to(tie));
+        let mut wanted = Vec::from_iter(tied.filter(|it| is_wanted(it)).map(Branch::txn));
+        wanted.sort();
+        wanted.dedup();
+        debug_assert!(
+            self.len() > CHECKED_MAX
+                || self.branches.values().filter(|it| is_wanted(it)).count() == wanted.len(),
+            "the index lacks a branch under {ties:?}"
+        );
+        wanted
+    }
+
+    fn tied_to(&self, tie: Tie) -> impl Iterator<Item = &Branch> {
+        self.index.tied_to(tie).filter_map(|txn| self.get(txn))
+    }
+
+    /// The transactions of one birth host that have branches here, between two of its stamps, in order.
+    pub(super) fn born_at(
+        &self,
+        birth: HostId,
+        stamps: Range<Stamp>,
+    ) -> impl Iterator<Item = TxnId> {
+        let id = |Stamp { term, sequence }| TxnId { birth, term, sequence };
+        self.index.born_in(id(stamps.start)..id(stamps.end)).inspect(|_| visit(&self.visits))
+    }
+
+    /// How often a branch has been looked at. Tests measure the cost of an event by this.
+    pub fn visits(&self) -> u64 {
+        self.visits.get()
     }
 
     pub(super) fn len(&self) -> usize {
@@ -115,13 +186,11 @@ impl Table {
 
     /// The ranges of the ids that this host has issued in a term and no longer runs, below a sequence number. Each
     /// is given as its first number and the one after its last.
-    pub(super) fn ended_roots(&self, term: u64, below: u64) -> Vec<u64> {
+    pub(super) fn ended_roots(&self, host: HostId, term: u64, below: u64) -> Vec<u64> {
         let below = if term == self.last.term { below.min(self.last.sequence + 1) } else { 0 };
-        let roots = self.iter().filter(|it| it.is_root() && it.txn().term == term);
-        let mut running =
-            Vec::from_iter(roots.map(|it| it.txn().sequence).filter(|&it| it < below));
-        running.sort_unstable();
-        let holes = running.into_iter().flat_map(|sequence| [sequence, sequence + 1]);
+        let running =
+            self.born_at(host, Stamp { term, sequence: 0 }..Stamp { term, sequence: below });
+        let holes = running.flat_map(|it| [it.sequence, it.sequence + 1]);
         [0].into_iter().chain(holes).chain([below]).collect()
     }
 
@@ -136,15 +205,14 @@ impl Table {
 
     /// The transactions that a server has a part in, each with the first record of that part.
     pub fn joined_by(&self, server: ServerId) -> Vec<(TxnId, Option<Lsn>)> {
-        let joined = self.iter().filter(|branch| branch.has_participant(server));
-        joined
-            .map(|branch| (branch.txn(), branch.participant().members().first_lsn(server)))
-            .collect()
+        let joined = self.select_tied(&[Tie::Server(server)], |it| it.has_participant(server));
+        let first_lsn = |txn| self.get(txn)?.participant().members().first_lsn(server);
+        joined.into_iter().map(|txn| (txn, first_lsn(txn))).collect()
     }
 
     /// Whether any transaction calls the server, or has a part there.
     pub fn is_using(&self, server: ServerId) -> bool {
-        self.iter().any(|it| it.calls().is_calling(server) || it.has_participant(server))
+        self.index.tied_to(Tie::Server(server)).any(|txn| self.has_joined(txn, server))
     }
 
     /// Whether a server is being called for the transaction, or still takes part in it.
@@ -222,7 +290,7 @@ impl Table {
         }
         for server in servers.closed() {
             let txn = self
-                .iter()
+                .tied_to(Tie::Server(server))
                 .filter(|it| it.participant().members().keep_closed(server))
                 .map(Branch::txn)
                 .min();
@@ -244,6 +312,10 @@ impl Table {
         shown.extend(question.about.iter().filter_map(|&txn| self.get(txn)));
         report.branches = shown.into_iter().map(|branch| branch.describe(now, servers)).collect();
     }
+}
+
+fn visit(visits: &Cell<u64>) {
+    visits.set(visits.get() + 1);
 }
 
 impl Branches for Table {

@@ -6,6 +6,7 @@ mod backfill;
 mod backups;
 mod bookmarks;
 mod bulk;
+mod bursts;
 mod census;
 mod commit;
 mod comparison;

@@ -26,7 +26,7 @@ mod tls;
 mod versions;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     io::{self, ErrorKind},
     sync::Arc,
     task::Poll,
@@ -58,6 +58,9 @@ use crate::{
 /// A peer that leaves this much unread is given up. Calls and replies are pushed back long before,
 /// so the rest is for commits and logs, and no client can bring this about.
 const UNSENT_BYTES_MAX: usize = 4 * UNREAD_BYTES_MAX;
+
+/// A turn reads no further link once it has so many inputs, since it writes only at its end.
+const INPUTS_PER_TURN: usize = 2048;
 
 /// The least time between two dials of one peer.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -107,6 +110,8 @@ pub(crate) struct Links {
     /// Those whose dials have timed out.
     unreached: BTreeSet<HostId>,
     acks: Acks,
+    /// Those that were ready when a turn had inputs enough, in order. They are read for the next.
+    passed_over: VecDeque<(ConnectionId, Event)>,
     /// Those with new messages in this turn.
     addressed: Vec<HostId>,
     /// Those with something to write in this turn.
@@ -170,6 +175,7 @@ impl Links {
             names: Names::load(config.cluster_file.with_extension("addresses")),
             unreached: BTreeSet::new(),
             acks: Acks::default(),
+            passed_over: VecDeque::new(),
             addressed: Vec::new(),
             due: Vec::new(),
             behind: BTreeSet::new(),
@@ -200,6 +206,16 @@ impl Links {
     }
 
     pub fn on_ready(&mut self, id: ConnectionId, event: &Event, turn: &mut Turn) {
+        if turn.inputs.len() < INPUTS_PER_TURN && self.passed_over.is_empty() {
+            self.read(id, event, turn);
+        } else if let Some(waiting) = self.passed_over.iter_mut().find(|it| it.0 == id) {
+            waiting.1 = event.clone();
+        } else {
+            self.passed_over.push_back((id, event.clone()));
+        }
+    }
+
+    fn read(&mut self, id: ConnectionId, event: &Event, turn: &mut Turn) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let read = connection.read(event, &mut turn.scratch, &turn.poller);
         self.acks.heard(id);
@@ -217,6 +233,11 @@ impl Links {
 
     /// Fires timers, dials, and writes what this turn has gathered. Returns the number of writes.
     pub fn flush(&mut self, turn: &mut Turn) -> u64 {
+        while turn.inputs.len() < INPUTS_PER_TURN
+            && let Some((id, event)) = self.passed_over.pop_front()
+        {
+            self.read(id, &event, turn);
+        }
         self.listener.resume_if_due(turn.now, &turn.poller);
         while self.timers.first().is_some_and(|(due, _)| *due <= turn.now)
             && let Some((_, timer)) = self.timers.pop_first()

@@ -41,10 +41,16 @@ impl Held {
 
     /// The transactions whose parts this record would release.
     pub fn released_by(&self, it: &Released) -> impl Iterator<Item = TxnId> {
-        let is_settled = |part: &&Part| {
+        // There may be thousands of both. Hosts list the exceptions in order.
+        let is_sorted = it.except.is_sorted();
+        let is_excepted = move |txn| match is_sorted {
+            true => it.except.binary_search(&txn).is_ok(),
+            false => it.except.contains(&txn),
+        };
+        let is_settled = move |part: &&Part| {
             it.after_term < Some(part.position.term)
                 && part.position <= it.position
-                && !it.except.contains(&part.txn)
+                && !is_excepted(part.txn)
         };
         self.of_host(it.host, None).filter(is_settled).map(|part| part.txn)
     }

@@ -1,6 +1,6 @@
 //! A table of news: for each host its latest term, and the dead transactions of that term.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use amalgam_wire::{HostId, TxnId, record::NewsRow};
 use rangemap::RangeSet;
@@ -10,7 +10,7 @@ use siphasher::sip::SipHasher13;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct News {
     rows: BTreeMap<HostId, Row>,
-    /// The sum of the rows' digests.
+    /// The sum of a hash for each term and each range, so that a change costs no look at the rest.
     digest: u64,
 }
 
@@ -18,7 +18,6 @@ pub struct News {
 struct Row {
     term: u64,
     dead: RangeSet<u64>,
-    digest: u64,
 }
 
 impl News {
@@ -39,9 +38,14 @@ impl News {
         self.rows.keys().copied()
     }
 
+    /// How many ranges of dead transactions the host's row has.
+    pub fn ranges(&self, host: HostId) -> usize {
+        self.rows.get(&host).map_or(0, |row| row.dead.len())
+    }
+
     /// All that is known of one host.
     pub fn row(&self, host: HostId) -> Option<NewsRow> {
-        let Row { term, dead, .. } = self.rows.get(&host)?;
+        let Row { term, dead } = self.rows.get(&host)?;
         Some(NewsRow {
             host,
             term: *term,
@@ -71,22 +75,50 @@ impl News {
 
     /// Adds what a row says. False if that was known.
     pub fn merge(&mut self, told: &NewsRow) -> bool {
-        if told.term < self.term(told.host).max(1) {
+        self.merge_noting(told, |_| {})
+    }
+
+    /// The same. `on_death` gets each range of sequence numbers that was not known to be dead.
+    pub fn merge_noting(&mut self, told: &NewsRow, mut on_death: impl FnMut(Range<u64>)) -> bool {
+        let NewsRow { host, term, .. } = *told;
+        if term < self.term(host).max(1) {
             return false;
         }
-        let row = self.rows.entry(told.host).or_default();
-        if row.term < told.term {
-            (row.term, row.dead) = (told.term, RangeSet::new());
-        }
+        let Self { rows, digest } = self;
+        let mut is_new = false;
+        let row = match rows.get_mut(&host) {
+            Some(row) if row.term == term => row,
+            _ => {
+                if let Some(old) = rows.remove(&host) {
+                    let ranges = old.dead.iter().chain([&TERM_ALONE]);
+                    ranges.for_each(|it| *digest = digest.wrapping_sub(hash(host, old.term, it)));
+                }
+                (*digest, is_new) = (digest.wrapping_add(hash(host, term, &TERM_ALONE)), true);
+                rows.entry(host).or_insert(Row { term, dead: RangeSet::new() })
+            }
+        };
         let ranges = told.dead.chunks_exact(2).map(|ends| ends[0]..ends[1]);
-        row.dead.extend(ranges.filter(|range| !range.is_empty()));
-        let ends = row.dead.iter().flat_map(|it| [it.start, it.end]);
-        let numbers = [told.host.into(), row.term].into_iter().chain(ends);
-        let digest = SipHasher13::new().hash(&Vec::from_iter(numbers.flat_map(u64::to_le_bytes)));
-        let old = std::mem::replace(&mut row.digest, digest);
-        self.digest = self.digest.wrapping_sub(old).wrapping_add(digest);
-        old != digest
+        for range in ranges.filter(|range| !range.is_empty()) {
+            is_new |= row.dead.gaps(&range).map(&mut on_death).count() > 0;
+            let mut joined = range.clone();
+            let with_neighbours = range.start.saturating_sub(1)..range.end.saturating_add(1);
+            for old in row.dead.overlapping(with_neighbours) {
+                *digest = digest.wrapping_sub(hash(host, term, old));
+                joined = joined.start.min(old.start)..joined.end.max(old.end);
+            }
+            *digest = digest.wrapping_add(hash(host, term, &joined));
+            row.dead.insert(joined);
+        }
+        is_new
     }
+}
+
+/// Stands for a row's term in the digest. No range of the dead is empty.
+const TERM_ALONE: Range<u64> = 0..0;
+
+fn hash(host: HostId, term: u64, dead: &Range<u64>) -> u64 {
+    let numbers = [host.into(), term, dead.start, dead.end].map(u64::to_le_bytes);
+    SipHasher13::new().hash(numbers.as_flattened())
 }
 
 #[cfg(test)]
@@ -117,6 +149,22 @@ mod tests {
         let is_dead = |term, sequence| news.is_dead(TxnId { birth: 1, term, sequence });
         assert!(is_dead(2, 100) && is_dead(3, 7) && is_dead(3, 8));
         assert!(!is_dead(3, 6) && !is_dead(3, 9) && !is_dead(4, 7));
+    }
+
+    #[test]
+    fn each_death_is_noted_once_and_the_digest_depends_only_on_the_table() {
+        let (mut news, mut noted, mut digests) = (News::default(), Vec::new(), Vec::new());
+        news.merge(&row(1, 2, &[0, 5, 70, 90]));
+        for at in (0..300).map(|step| step * 37 % 300) {
+            let before = noted.len();
+            let is_new = news.merge_noting(&row(1, 3, &[at, at + 3]), |dead| noted.extend(dead));
+            assert_eq!(is_new, noted.len() > before);
+            assert_eq!(news, merged(news.row(1).iter()));
+            assert_eq!(is_new, !digests.contains(&news.digest()));
+            digests.push(news.digest());
+        }
+        noted.sort_unstable();
+        assert!(noted.into_iter().eq(0..302));
     }
 
     #[test]

@@ -256,8 +256,11 @@ impl Branch {
     }
 
     /// Takes a stopped branch as far as the returns and the force so far allow.
-    pub(super) fn advance_abort(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
+    pub fn advance_abort(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
         let State::Stopped(stop) = &self.state else { return };
+        if !shared.postponed.admit(self.txn) {
+            return;
+        }
         let (abort, waited) = (stop.abort().clone(), cx.now.since(stop.since()));
         let round_trip = cx.peers.answer_time().max(cx.peers.lull());
         let patience = (round_trip * PATIENCE_ROUND_TRIPS).clamp(PATIENCE_MIN, PATIENCE_MAX);

@@ -23,6 +23,7 @@ use crate::{
     txn::{
         calls::{Call, Callee, Caller, Payload},
         causes::{already_ended, unreachable},
+        index::Tie,
         shared::Shared,
         withheld::Unproved,
     },
@@ -223,6 +224,12 @@ impl Branch {
             _ => 0,
         };
         self.calls.start(cx, stamp, (caller, callee), digest);
+        caller.session().into_iter().for_each(|it| self.ties.note(Tie::Session(it)));
+        match callee {
+            Callee::Server(server) => self.ties.note(Tie::Server(server)),
+            Callee::Peer(host) => self.ties.note(Tie::Host(host)),
+            Callee::Token(..) => {}
+        }
         let is_by_owner = caller.within().is_none() && !self.is_late();
         self.credentials.add(cx, stamp.sequence, caller, is_by_owner);
         self.moved_at = cx.now;

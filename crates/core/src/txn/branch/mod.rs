@@ -50,6 +50,7 @@ use crate::{
         chain::Chain,
         coordinator::{Coordinator, owner::Owner},
         credentials::Credentials,
+        index::{Tie, Ties},
         observed::Observed,
         participant::{Participant, deliveries::Deliveries},
         recovery::inquiry::Inquiry,
@@ -90,6 +91,7 @@ pub(super) struct Branch {
     pub credentials: Credentials,
     pub chain: Chain,
     pub observed: Observed,
+    ties: Ties,
 }
 
 enum Role {
@@ -218,6 +220,7 @@ impl Branch {
             credentials: Credentials::default(),
             chain: Chain::default(),
             observed: Observed::default(),
+            ties: Ties::default(),
         }
     }
 
@@ -247,6 +250,20 @@ impl Branch {
             State::Ended(Some(_)) => participant.is_released() && self.calls.is_empty(),
         };
         debug_assert!(is_sound, "{txn}: its parts disagree when {state:?}");
+    }
+
+    /// Notes what it begins with, or has inherited.
+    pub fn note_first_ties(&mut self) {
+        let hosts = [self.txn.birth].into_iter().chain(self.superior());
+        hosts.chain(self.tree.subordinates()).for_each(|it| self.ties.note(Tie::Host(it)));
+        self.participant.members().servers().for_each(|it| self.ties.note(Tie::Server(it)));
+    }
+
+    /// All of them so far, for the index.
+    pub fn ties(&mut self) -> &mut Ties {
+        let owner = self.owner().and_then(Owner::session);
+        self.ties.follow(owner, self.tree.rests_on(), self.inquiry.is_widened());
+        &mut self.ties
     }
 
     pub fn txn(&self) -> TxnId {
@@ -353,6 +370,13 @@ impl Branch {
     /// Whether the news says that it has lost a lock, or may have.
     pub fn is_doomed(&self, news: &News) -> bool {
         news.is_dead(self.txn) || self.tree.closed_term(news).is_some()
+    }
+
+    /// Whether it was born at that host, or took locks there, in a term that the news calls closed.
+    pub fn has_lost_term(&self, host: HostId, news: &News) -> bool {
+        let is_closed = |of, term| of == host && term < news.term(host);
+        is_closed(self.txn.birth, self.txn.term)
+            || self.tree.rests_on().iter().any(|it| is_closed(it.host, it.term))
     }
 
     pub fn rests_on(&self, host: HostId) -> bool {

@@ -183,6 +183,12 @@ impl Branch {
         }
     }
 
+    /// Whether it may have a question for a host that is checked in this turn.
+    pub fn may_ask(&self, cx: &TxnContext) -> bool {
+        let mut asked = self.calls.hosts().chain([cx.log.groups().who_leads(self.txn.birth)]);
+        self.inquiry.is_widened() || asked.any(|host| cx.peers.check_of(host).is_some())
+    }
+
     /// Adds its question to those checks of this turn that go to its birth group.
     pub fn add_inquiry(&mut self, cx: &TxnContext, inquiries: &mut Inquiries) {
         if !self.is_root() && !self.is_committed() && self.end().is_none() {

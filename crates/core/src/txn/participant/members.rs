@@ -349,6 +349,10 @@ impl Members {
         self.list.is_empty()
     }
 
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> {
+        self.list.iter().map(|it| it.server)
+    }
+
     pub fn contains(&self, server: ServerId) -> bool {
         self.any_as(server, |_| true)
     }

@@ -11,6 +11,8 @@ use crate::{context::TxnContext, servers::ServerId, txn::proofs::Basis};
 
 /// With more exceptions than this, what is settled does not ride a ballot. The birth host asks for it.
 const EXCEPTIONS_MAX: usize = 64;
+/// Nor does it if more of that host's transactions are open here, since each ballot would have to look through them.
+const LOOKS_MAX: usize = 4 * EXCEPTIONS_MAX;
 
 impl Participant {
     /// What would prove a vote that rides a return, if its servers' offers can make one.
@@ -77,8 +79,10 @@ impl Participant {
             None if matches!(basis, Basis::Nothing | Basis::Waived) => {}
             None => cx.log.pledge(ballot.digest),
         }
-        ballot.settled =
-            cx.log.settled(self.txn.birth).filter(|it| it.except.len() <= EXCEPTIONS_MAX);
+        if cx.log.open_of(self.txn.birth).nth(LOOKS_MAX).is_none() {
+            ballot.settled =
+                cx.log.settled(self.txn.birth).filter(|it| it.except.len() <= EXCEPTIONS_MAX);
+        }
     }
 
     fn bind(&mut self, vote: BallotName) {

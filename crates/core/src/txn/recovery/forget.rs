@@ -26,7 +26,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, Stamp, TxnId,
+    HostId, Stamp,
     peer::{MayForget, NoDoubts},
     record::{Forget, Milestone, Unforgotten},
 };
@@ -195,9 +195,9 @@ impl Forgetter {
     ) {
         let MayForget { below, estate } = ask;
         let birth = estate.filter(|_| !planted!("dissolve-in-doubt")).unwrap_or(from);
-        let is_old = |txn: TxnId| txn.birth == birth && txn.stamp() < below;
+        let has_old = table.born_at(birth, Stamp::default()..below).next().is_some();
         if (!cx.log.ledger().has_gap() || planted!("forget-while-fencing"))
-            && (!table.iter().any(|branch| is_old(branch.txn())) || planted!("forget-early"))
+            && (!has_old || planted!("forget-early"))
         {
             let map = &cx.config.placement;
             let shut_outs = Some(map.shut_outs()).filter(|&count| count > 0);

@@ -154,4 +154,9 @@ impl Inquiry {
             inquiries.add_to_checks(cx, it.txn, widely, it.objects);
         }
     }
+
+    /// Whether its question goes to the birth host's guardians too.
+    pub fn is_widened(&self) -> bool {
+        self.widened_at.is_some()
+    }
 }

@@ -18,6 +18,7 @@ use crate::{
         Manager,
         calls::{Callee, Caller},
         causes::not_open,
+        index::Tie,
     },
 };
 
@@ -27,7 +28,15 @@ impl Manager {
     pub(crate) fn add_questions(&mut self, cx: &mut TxnContext) {
         let mut probes: BTreeMap<HostId, Vec<ProbedCall>> = BTreeMap::new();
         let old = cx.peers.longest_interval() / 2;
-        for branch in self.table.iter_mut() {
+        let is_checked = |&host: &HostId| {
+            [host, cx.log.groups().who_leads(host)]
+                .iter()
+                .any(|&it| cx.peers.check_of(it).is_some())
+        };
+        let checked = (0..cx.config.placement.hosts()).filter(is_checked).map(Tie::Host);
+        let ties = Vec::from_iter(checked.chain([Tie::Guardians]));
+        for txn in self.table.select_tied(&ties, |it| it.may_ask(cx)) {
+            let Some(branch) = self.table.get_mut(txn) else { continue };
             branch.add_inquiry(cx, &mut self.shared.inquiries);
             for call in branch.calls().iter().filter(|it| cx.now.since(it.since) >= old) {
                 if let Callee::Peer(host) = call.callee
