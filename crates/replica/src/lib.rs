@@ -14,6 +14,7 @@ pub mod hedge;
 pub mod ledger;
 pub mod log;
 mod outbox;
+pub mod pager;
 pub mod replica;
 pub mod room;
 mod service;

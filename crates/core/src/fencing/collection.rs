@@ -13,6 +13,7 @@ use amalgam_wire::{
     peer::{Fence, Fenced},
     record::Part,
 };
+use prost::Message;
 
 use super::relay::{self, Relay};
 use crate::{Time, context::Context};
@@ -20,6 +21,8 @@ use crate::{Time, context::Context};
 /// A group that has not answered is asked again after half of the time so far, within these bounds.
 const ASK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 const ASK_INTERVAL_MAX: Duration = Duration::from_millis(400);
+/// One that has begun to answer is given more time if pages are slow, but its guardians must take over within 5 s.
+const PAGE_PATIENCE_MAX: Duration = Duration::from_secs(1);
 /// A fence that takes longer says in the log whom it waits for, and repeats that as often.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -30,6 +33,8 @@ pub(crate) struct Collection {
     pub groups: Vec<HostId>,
     /// What each group has yet to answer.
     awaited: BTreeMap<HostId, Fence>,
+    /// When each group that has sent a page was asked for the next.
+    paging_since: BTreeMap<HostId, Time>,
     pub parts: Vec<Part>,
     since: Time,
     ask_at: Time,
@@ -44,6 +49,7 @@ impl Collection {
             fence: Fence { host, term, asker, ..Fence::default() },
             groups: Vec::new(),
             awaited: BTreeMap::new(),
+            paging_since: BTreeMap::new(),
             parts: Vec::new(),
             since,
             ask_at: next_ask(cx, cx.now),
@@ -58,6 +64,8 @@ impl Collection {
             let fence = Fence { birth, ..self.fence };
             self.groups.push(birth);
             self.awaited.insert(birth, fence);
+            // All groups answer at once, and most have little to say.
+            let fence = sized(fence, cx.replicas.pager().least_bytes());
             relay.ask(cx, fence, cx.now, false);
         }
     }
@@ -75,10 +83,15 @@ impl Collection {
     pub fn handle_fenced(&mut self, cx: &mut Context, relay: &mut Relay, page: &Fenced) {
         let is_it = |it: &&mut Fence| **it == page.fence || planted!("answer-to-an-old-fence");
         let Some(fence) = self.awaited.get_mut(&page.fence.birth).filter(is_it) else { return };
+        if let Some(asked_at) = self.paging_since.remove(&fence.birth) {
+            cx.replicas.pager().note_page(cx.now, asked_at, Duration::ZERO, page.encoded_len());
+        }
         match page.parts.last().filter(|_| page.has_more && !planted!("first-page-only")) {
             Some(last) => {
                 fence.after = Some(last.txn);
-                relay.ask(cx, *fence, self.since, false);
+                self.paging_since.insert(fence.birth, cx.now);
+                let bytes = cx.replicas.pager().page_bytes(cx.now, self.paging_since.len());
+                relay.ask(cx, sized(*fence, bytes), self.since, false);
             }
             None => drop(self.awaited.remove(&page.fence.birth)),
         }
@@ -88,7 +101,14 @@ impl Collection {
     pub fn repeat(&mut self, cx: &mut Context, relay: &mut Relay) {
         if self.ask_at <= cx.now {
             self.ask_at = next_ask(cx, self.since);
-            self.awaited.values().for_each(|&fence| relay.ask(cx, fence, self.since, true));
+            let patience =
+                cx.replicas.pager().patience(cx.now).clamp(ASK_INTERVAL_MIN, PAGE_PATIENCE_MAX);
+            for (birth, &fence) in &self.awaited {
+                if self.paging_since.get(birth).is_none_or(|&at| cx.now.since(at) >= patience) {
+                    let fence = sized(fence, cx.replicas.pager().least_bytes());
+                    relay.ask(cx, fence, self.since, true);
+                }
+            }
         }
         if self.warn_at <= cx.now && !self.is_complete() {
             self.warn_at = cx.now + WARNING_INTERVAL;
@@ -100,6 +120,10 @@ impl Collection {
     pub fn wake_at(&self) -> Option<Time> {
         (!self.is_complete()).then_some(self.ask_at)
     }
+}
+
+fn sized(fence: Fence, bytes: usize) -> Fence {
+    Fence { bytes_max: Some(bytes as u32), ..fence }
 }
 
 fn next_ask(cx: &Context, since: Time) -> Time {

@@ -87,7 +87,7 @@ impl Custodian {
             return answer(cx, relay, from, fence);
         }
         let key = [birth, host, fence.collector()];
-        if let Some(waiting) = self.postponed.get_mut(&key).filter(|it| it.1 == fence) {
+        if let Some(waiting) = self.postponed.get_mut(&key).filter(|it| is_same(it.1, fence)) {
             waiting.0 = from;
         } else if birth == cx.config.host && self.has_opened {
             if !planted!("fence-unheeded") {
@@ -207,10 +207,16 @@ fn ask_settled(cx: &mut Context, host: HostId) {
     }
 }
 
-/// A page is about as large as a step of any other copying.
-fn answer(cx: &mut Context, relay: &mut Relay, to: HostId, fence: Fence) {
+fn is_same(one: Fence, other: Fence) -> bool {
+    one == Fence { bytes_max: one.bytes_max, ..other }
+}
+
+/// A page is at most about as large as a step of any other copying.
+fn answer(cx: &mut Context, relay: &mut Relay, to: HostId, mut fence: Fence) {
     cx.news.learn_from_ledger(fence.birth, &mut cx.replicas);
     let page_bytes = (cx.config.segment_bytes as usize / 8).min(1 << 20);
+    let page_bytes =
+        fence.bytes_max.take().map_or(page_bytes, |it| (it as usize).clamp(1, page_bytes));
     let held = cx.replicas.ledger(fence.birth).map(|ledger| ledger.held());
     let (mut parts, mut bytes, mut has_more) = (Vec::new(), 0, false);
     for next in held.into_iter().flat_map(|held| held.of_host(fence.host, fence.after)) {

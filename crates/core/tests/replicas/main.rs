@@ -11,6 +11,7 @@ mod scripted;
 mod sounding;
 mod stories;
 mod stuck_disks;
+mod thin_links;
 mod waits;
 mod ward;
 mod world;

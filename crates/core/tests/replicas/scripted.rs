@@ -64,7 +64,11 @@ impl Guardian {
 fn pulled(id: u64, tail: Append) -> Pulled {
     let copy = LogCopy { tail, snapshot: None }.encode_to_vec();
     let (whole_len, whole_checksum) = (copy.len() as u64, crc32c::crc32c(&copy));
-    Pulled { id, part: Part { offset: 0, bytes: copy.into(), whole_len, whole_checksum } }
+    Pulled {
+        id,
+        part: Part { offset: 0, bytes: copy.into(), whole_len, whole_checksum },
+        timing: None,
+    }
 }
 
 #[test]

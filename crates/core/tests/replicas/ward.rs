@@ -123,8 +123,9 @@ impl Ward {
     pub fn write(&mut self, replicas: &mut Replicas, truth: &mut Truth, server: usize, len: usize) {
         let (name, lsn) = (SERVERS[server].to_owned(), self.next[server]);
         self.next[server] += 1;
-        let data = format!("{:len$}", format!("{}/{lsn}", self.run)).into();
-        let data = Data { server: name.clone(), lsn, data, ..Data::default() };
+        let mut data = format!("{}/{lsn}", self.run).into_bytes();
+        data.resize(len.max(data.len()), b' ');
+        let data = Data { server: name.clone(), lsn, data: data.into(), ..Data::default() };
         self.unforced.push((server, data.clone()));
         replicas.write(data.into());
         if lsn > 0 && lsn % KEPT[server] == 0 {

@@ -16,6 +16,7 @@ use amalgam_wire::{
     peer::Message,
     replica::{Body, GroupMessage, Marker},
 };
+use prost::Message as _;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use crate::ward::{Truth, Ward};
@@ -66,6 +67,38 @@ pub struct Weather {
     pub withholds: Option<fn(HostId, HostId, &Body) -> bool>,
 }
 
+/// All that reaches one host shares a link. Its senders take turns by the byte, as their connections would.
+#[derive(Default)]
+pub struct ThinLink {
+    pub host: HostId,
+    pub bytes_per_ms: usize,
+    pub bytes_carried: usize,
+    pub longest_delay: Duration,
+    /// When the last message of each sender arrives.
+    busy_until: BTreeMap<HostId, Time>,
+}
+
+impl ThinLink {
+    pub fn new(host: HostId, mbit_per_s: usize) -> Self {
+        Self { host, bytes_per_ms: mbit_per_s * 125, ..Self::default() }
+    }
+
+    /// A message takes its turn behind its sender's others, and holds up what the other senders have under way.
+    fn carry(&mut self, now: Time, from: HostId, bytes: usize) -> Time {
+        let time = Duration::from_micros((bytes * 1000 / self.bytes_per_ms) as u64);
+        let start = now.max(self.busy_until.remove(&from).unwrap_or(now));
+        let mut end = start + time;
+        for until in self.busy_until.values_mut() {
+            let overlap = until.since(start).min(time);
+            (*until, end) = (*until + overlap, end + overlap);
+        }
+        self.busy_until.insert(from, end);
+        self.bytes_carried += bytes;
+        self.longest_delay = self.longest_delay.max(end.since(now));
+        end
+    }
+}
+
 pub struct World {
     pub now: Time,
     pub rng: SmallRng,
@@ -75,6 +108,7 @@ pub struct World {
     pub restart_segments: Option<u64>,
     pub disks_are_never_restored: bool,
     pub weather: Weather,
+    pub thin_link: Option<ThinLink>,
     /// How much longer fetched records take than other messages, as if there were far more of them.
     pub fetch_delay: Duration,
     /// How much longer each read of the readback after a start takes, as if the log were far longer.
@@ -133,6 +167,7 @@ impl World {
             restart_segments: None,
             disks_are_never_restored,
             weather: Weather::default(),
+            thin_link: None,
             fetch_delay: Duration::ZERO,
             readback_delay: Duration::ZERO,
             has_flipped_bits: false,
@@ -350,7 +385,8 @@ impl World {
             return;
         }
         let bulk = if matches!(body, Body::Fetched(_)) { self.fetch_delay } else { Duration::ZERO };
-        let at = self.now
+        let thin_link = self.thin_link.as_mut().filter(|it| it.host == to);
+        let at = thin_link.map_or(self.now, |it| it.carry(self.now, from, message.encoded_len()))
             + bulk
             + Duration::from_micros(250 + self.rng.random_range(0..=self.weather.jitter_us));
         let copies = self.processes.iter().filter(|(_, process)| process.host == to);

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 use amalgam_wire::{
     HostId, Lsn,
     record::{Data, Record},
-    replica::{Batch, Content, Frame},
+    replica::{Batch, Content, Frame, PageTerms},
 };
 use bytes::Bytes;
 use prost::Message;
@@ -16,6 +16,7 @@ use super::{Seat, ends::EndKeeper};
 use crate::{
     Fatal, Outbox, Time,
     log::{Location, LogEvent, SharedLog},
+    pager::Pager,
 };
 
 /// Pulling and cleaning together write at most 100 MB a second.
@@ -59,6 +60,11 @@ impl Limits {
             backlog_bytes: scale * 8,
         }
     }
+
+    /// The size of a page for another replica.
+    pub fn page_bytes(&self, terms: Option<PageTerms>) -> usize {
+        terms.map_or(self.chunk_bytes, |it| (it.bytes_max as usize).clamp(1, self.chunk_bytes))
+    }
 }
 
 /// A ward forces its lazy entries sooner than this, unless it has died.
@@ -68,9 +74,18 @@ const LAZINESS_MAX: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub enum Reader {
     Caller { token: u64 },
-    Puller { group: HostId, seat: Seat, id: u64 },
+    Puller { group: HostId, request: Fetching },
     Cleaner,
     Scrubber,
+}
+
+/// Another replica's request for records, and when it came.
+#[derive(Clone, Copy)]
+pub struct Fetching {
+    pub seat: Seat,
+    pub id: u64,
+    pub terms: Option<PageTerms>,
+    pub since: Time,
 }
 
 struct Reading {
@@ -91,6 +106,8 @@ pub struct Disk {
     pub log: SharedLog,
     pub limits: Limits,
     pub ends: EndKeeper,
+    /// For what the replicas copy from other hosts.
+    pub pager: Pager,
     /// The first segment in which the readback has met damage, until all that it took is fetched.
     pub first_hole: Option<u64>,
     /// How many more bytes of records it could hold at the end of the last turn, if that is known.
@@ -117,8 +134,10 @@ pub struct Disk {
 impl Disk {
     /// `synced` is the last frame that recovery found.
     pub fn new(log: SharedLog, synced: Option<Location>) -> Self {
+        let limits = Limits::new(log.frame_bytes_max());
         Self {
-            limits: Limits::new(log.frame_bytes_max()),
+            limits,
+            pager: Pager::new(limits.chunk_bytes),
             capacity_bytes: log.capacity_bytes(),
             smaller_since: None,
             log,
@@ -287,9 +306,13 @@ impl Disk {
         records: impl Iterator<Item = (Lsn, Location)>,
     ) -> Option<Lsn> {
         let (mut wanted, mut frames, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let bytes_max = match reader {
+            Reader::Puller { request, .. } => self.limits.page_bytes(request.terms),
+            _ => self.limits.chunk_bytes,
+        };
         for (lsn, location) in records {
             if frames.last() != Some(&location) {
-                if bytes >= self.limits.chunk_bytes || frames.len() == READ_FRAMES_MAX {
+                if bytes >= bytes_max || frames.len() == READ_FRAMES_MAX {
                     break;
                 }
                 bytes += location.len as usize;

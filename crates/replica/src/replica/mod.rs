@@ -542,9 +542,9 @@ impl Replicas {
                 Done::Read(Reader::Caller { token }, Ok(records)) => {
                     turn.events.push_back(Event::Read(token, records));
                 }
-                Done::Read(Reader::Puller { group, seat, id }, Ok(records)) => {
+                Done::Read(Reader::Puller { group, request }, Ok(records)) => {
                     if let Some(group) = find(&mut self.groups, group) {
-                        group.send_fetched(seat, id, records, turn);
+                        group.send_fetched(request, records, turn);
                     }
                 }
                 Done::Read(Reader::Scrubber, Ok(_)) => self.scrubber.handle_read(turn.now),

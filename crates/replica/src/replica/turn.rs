@@ -5,8 +5,8 @@ use std::{collections::VecDeque, time::Duration};
 use amalgam_wire::replica::Roster;
 use rand::rngs::SmallRng;
 
-use super::{Event, directory::Directory, disk::Disk};
-use crate::{Outbox, Time};
+use super::{Event, Replicas, directory::Directory, disk::Disk};
+use crate::{Outbox, Time, pager::Pager};
 
 /// What all the groups use.
 pub(super) struct Shared {
@@ -42,6 +42,13 @@ pub(super) struct Turn<'a> {
     /// Rosters that a replica has just found committed.
     pub handed_over: &'a mut Vec<Roster>,
     pub out: &'a mut Outbox,
+}
+
+impl Replicas {
+    /// The host's other copiers use the same links, and so the same pager.
+    pub fn pager(&mut self) -> &mut Pager {
+        &mut self.shared.disk.pager
+    }
 }
 
 impl Shared {

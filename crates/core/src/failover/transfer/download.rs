@@ -12,7 +12,7 @@ use amalgam_wire::{
 
 use crate::{Time, context::Context};
 
-/// How long the next page may take. That doubles whenever it has passed, and halves with each page.
+/// How long the next page may take at least, if pages are quick. That doubles whenever it has passed, and halves with each page.
 const PATIENCE_MIN: Duration = Duration::from_millis(250);
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 const PAGE_RECORDS_FIRST: u64 = 16;
@@ -26,6 +26,8 @@ pub(super) struct Download {
     pages: BTreeMap<Lsn, (Lsn, Vec<Data>)>,
     pages_max: usize,
     page_records: u64,
+    /// When each holder was first asked for each page that has yet to be taken.
+    asked_at: BTreeMap<(Lsn, HostId), Time>,
     /// How many holders have failed since the last page.
     failures: usize,
     patience: Duration,
@@ -47,6 +49,7 @@ impl Download {
             pages: BTreeMap::new(),
             pages_max,
             page_records: PAGE_RECORDS_FIRST,
+            asked_at: BTreeMap::new(),
             failures: 0,
             patience: PATIENCE_MIN,
             overdue_at: None,
@@ -64,10 +67,14 @@ impl Download {
 
     pub fn handle_page(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         from: HostId,
         CopyPage { read, records }: CopyPage,
     ) {
+        let bytes: usize = records.iter().map(|it| it.data.len()).sum();
+        if let Some(asked_at) = self.asked_at.remove(&(read.from, from)).filter(|_| bytes > 0) {
+            cx.replicas.pager().note_page(cx.now, asked_at, Duration::ZERO, bytes);
+        }
         let is_awaited = |it: &&mut (_, Vec<_>)| it.1.is_empty() && read.end == self.rest.end;
         let Some((until, slot)) = self.pages.get_mut(&read.from).filter(is_awaited) else { return };
         let fitting =
@@ -79,11 +86,13 @@ impl Download {
                 self.try_next_holder(cx)
             };
         }
-        if read.from + count < *until {
+        let bytes_max = cx.replicas.pager().page_bytes(cx.now, self.asked_at.len() + 1);
+        if bytes > 2 * bytes_max {
+            self.page_records = count.div_ceil(2);
+        } else if read.from + count < *until {
             self.page_records = count;
         } else if count >= self.page_records {
-            let bytes: usize = slot.iter().map(|it| it.data.len()).sum();
-            let is_small = bytes < cx.config.segment_bytes as usize / 16;
+            let is_small = bytes < bytes_max / 2;
             self.page_records = (count << u32::from(is_small)).min(PAGE_RECORDS_MAX);
         }
         (*until, self.failures) = (read.from + count, 0);
@@ -104,6 +113,7 @@ impl Download {
             self.pages.insert(from, (std::mem::replace(&mut until, from), rest));
         }
         (self.rest.from, self.patience) = (until, PATIENCE_MIN.max(self.patience / 2));
+        self.asked_at = self.asked_at.split_off(&(until, 0));
         Some(records)
     }
 
@@ -119,11 +129,13 @@ impl Download {
             if from < known {
                 let until = known.min(from.saturating_add(self.page_records));
                 self.pages.insert(from, (until, Vec::new()));
+                self.asked_at.entry((from, self.holder)).or_insert(cx.now);
                 cx.send(self.holder, ReadCopy { from, until, ..self.rest.clone() });
             }
             let Some((until, records)) = self.pages.get(&from) else { break };
             if from == self.rest.from && records.is_empty() {
-                self.overdue_at.get_or_insert(cx.now + self.patience + cx.peers.answer_time());
+                let patience = self.patience.max(cx.replicas.pager().patience(cx.now));
+                self.overdue_at.get_or_insert(cx.now + patience + cx.peers.answer_time());
             }
             from = *until;
         }

@@ -265,8 +265,19 @@ impl Node {
         self.raft.bcast_append();
     }
 
-    /// Stops streaming to a follower until it answers.
+    /// Sends a follower only one more append until [`Self::unthrottle`]. Those that it has been sent may only be slow, so
+    /// they go again only if it turns out to lack them.
     pub fn throttle(&mut self, seat: Seat) {
+        let in_flight = &mut self.progress_mut(seat).ins;
+        in_flight.set_cap(APPENDS_IN_FLIGHT_MAX.min(in_flight.count() + 1));
+    }
+
+    pub fn unthrottle(&mut self, seat: Seat) {
+        self.progress_mut(seat).ins.set_cap(APPENDS_IN_FLIGHT_MAX);
+    }
+
+    /// All that a follower has not acknowledged is taken as lost, and goes again once it answers.
+    pub fn rewind(&mut self, seat: Seat) {
         let progress = self.progress_mut(seat);
         if progress.state == ProgressState::Replicate {
             progress.become_probe();

@@ -19,15 +19,17 @@ use amalgam_wire::{
     Lsn,
     replica::{CaughtUp, Fetch, Fetched},
 };
+use prost::Message;
 use rand::Rng;
 
-use super::{Group, backoff};
+use super::{Group, backoff, paging::Paging};
 use crate::{
     Time,
+    pager::Copier,
     replica::{Seat, Turn, WARD, disk::Disk, store::Store},
 };
 
-/// How long to wait for records, which the holder must read. The wait doubles, twice at most.
+/// How long to wait for records at least, which the holder must read. The wait doubles.
 const PATIENCE: Duration = Duration::from_millis(250);
 
 /// The ward may be this far ahead of the pace. So its host's other replicas get only the turns that it leaves.
@@ -53,6 +55,7 @@ pub struct Backfill {
     is_stuck: bool,
     /// When it gives up on the answer, or else when it asks.
     due_at: Time,
+    paging: Paging,
 }
 
 impl Backfill {
@@ -68,6 +71,12 @@ impl Backfill {
         self.lacking.clear();
     }
 
+    pub fn note_link_lost(&mut self, seat: Seat) {
+        if self.is_waiting && self.holder == Some(seat) {
+            self.due_at = self.due_at.min(self.paging.overdue_after_loss());
+        }
+    }
+
     pub fn wake_at(&self, store: &Store, disk: &Disk) -> Option<Time> {
         self.holder?;
         if self.is_waiting {
@@ -78,7 +87,8 @@ impl Backfill {
         // The readback may yet find on this disk what would be fetched.
         let at = disk.bulk_at().filter(|_| has_room && !disk.log.is_reading_back())?;
         let head_start = if self.is_ward { HEAD_START } else { Duration::ZERO };
-        Some(self.due_at + at.since(self.due_at).saturating_sub(head_start))
+        let at = self.due_at + at.since(self.due_at).saturating_sub(head_start);
+        Some(at).max(disk.pager.full_until().filter(|_| !self.is_ward))
     }
 }
 
@@ -98,6 +108,7 @@ impl Group {
                 lacking: BTreeSet::new(),
                 is_stuck: false,
                 due_at: turn.now,
+                paging: Paging::default(),
             });
             backfill.holder.get_or_insert(holder);
         }
@@ -123,10 +134,16 @@ impl Group {
         if backfill.is_waiting {
             return self.try_next_holder(turn.now);
         }
-        let patience = PATIENCE.max(turn.answer_time) * (1 << backfill.failures.min(2));
-        (backfill.is_waiting, backfill.due_at) = (true, turn.now + patience);
+        let patience = [PATIENCE, Duration::MAX];
+        let (terms, overdue_at) = backfill.paging.ask(
+            Copier::Records(self.store.group),
+            backfill.failures,
+            patience,
+            turn,
+        );
+        (backfill.is_waiting, backfill.due_at) = (true, overdue_at);
         if let Backfill { id, holder: Some(holder), .. } = *backfill {
-            self.send(holder, Fetch { id, server, from, until }, turn);
+            self.send(holder, Fetch { id, server, from, until, terms: Some(terms) }, turn);
         }
     }
 
@@ -138,6 +155,12 @@ impl Group {
         self.note_has_all_at(fetched.has_all_at, turn);
         let is_ours = |it: &&mut Backfill| it.id.wrapping_sub(fetched.id) <= it.turns;
         let Some(backfill) = self.backfill.as_mut().filter(is_ours) else { return };
+        if !fetched.records.is_empty() {
+            backfill.paging.note_page(fetched.timing, fetched.encoded_len(), turn);
+        }
+        if fetched.id == backfill.id {
+            turn.disk.pager.release(Copier::Records(self.store.group));
+        }
         let is_held_up = self.store.has_holes() && turn.disk.needs_room();
         if is_held_up && fetched.has_all_at >= Some(self.store.applied.index) {
             // Whatever the holes held is on that disk or needed no more, so the cleaner may pass them.

@@ -26,6 +26,9 @@ const SILENCES_UNTIL_THROTTLED: u32 = 3;
 /// After this many, 400 ms, it counts as unreachable.
 const SILENCES_UNTIL_LOST: u32 = 4;
 
+/// After this many, 1.2 s, even a link that has lately been slow may be cut.
+const SILENCES_OF_A_SLOW_LINK: u32 = 6;
+
 pub struct Leader {
     /// The latest round of polls.
     round: u64,
@@ -58,6 +61,8 @@ struct Follower {
     absence: Duration,
     /// Retries since it last answered a poll. That answer is the cue to send entries again.
     unanswered: u32,
+    /// How often entries have gone again. A poll that left before the last time cannot show that those are lost.
+    repairs: u32,
     /// It has probed, and is answered when a majority has answered this round.
     awaits_round: Option<u64>,
 }
@@ -227,16 +232,19 @@ impl Group {
     }
 
     /// It leads, and that follower has long left its polls unanswered. Those of a masked one are only ignored.
-    pub(super) fn may_be_cut_off(&self, seat: Seat) -> bool {
-        self.role
-            .leader()
-            .is_some_and(|it| it.followers[seat].unanswered >= SILENCES_UNTIL_THROTTLED)
+    pub(super) fn may_be_cut_off(&self, now: Time, seat: Seat) -> bool {
+        let is_slow = self.post.detours.is_slow(now, self.roster().members[seat]);
+        let most = if is_slow { SILENCES_OF_A_SLOW_LINK } else { SILENCES_UNTIL_THROTTLED };
+        self.role.leader().is_some_and(|it| it.followers[seat].unanswered >= most)
             && !self.is_masked(seat)
     }
 
     /// Each retry takes the next of the members that answer, since their links may be cut too.
     fn try_detour(&mut self, seat: Seat, turn: &Turn) {
-        let Some(leader) = self.role.leader().filter(|_| self.may_be_cut_off(seat)) else { return };
+        let Some(leader) = self.role.leader().filter(|_| self.may_be_cut_off(turn.now, seat))
+        else {
+            return;
+        };
         let unanswered = |seat: Seat| leader.followers[seat].unanswered;
         let heard = Vec::from_iter(self.others().filter(|&it| unanswered(it) <= 1));
         if let Some(at) = (unanswered(seat) as usize).checked_rem(heard.len()) {
@@ -254,6 +262,8 @@ impl Group {
         {
             follower.holds_through = follower.holds_through.max(appended.index);
         }
+        follower.repairs = follower.repairs.wrapping_add(appended.hint.is_some().into());
+        self.node.unthrottle(from);
         self.node.receive(from, appended.into());
         follower.silences = 0;
         // Progress with entries puts off a retry, unless a poll may have been lost.
@@ -269,6 +279,7 @@ impl Group {
     }
 
     pub(super) fn handle_polled(&mut self, from: Seat, polled: Polled, turn: &mut Turn) {
+        self.post.detours.note_answer(turn.now, self.store.promises.roster.members[from]);
         let Some(leader) = self.role.leader_mut() else { return };
         let follower = &mut leader.followers[from];
         follower.round = follower.round.max(polled.round.min(leader.round));
@@ -278,7 +289,10 @@ impl Group {
         }
         let was_left_out = silences >= SILENCES_UNTIL_THROTTLED && follower.round < leader.round;
         self.node.note_commit_known(from, polled.commit);
-        if std::mem::take(&mut follower.unanswered) > 0 {
+        self.node.unthrottle(from);
+        let is_current = polled.repairs.is_none_or(|it| it >= follower.repairs);
+        if std::mem::take(&mut follower.unanswered) > 0 && is_current {
+            follower.repairs = follower.repairs.wrapping_add(1);
             self.node.repair(from);
         }
         if was_left_out {
@@ -334,7 +348,8 @@ impl Group {
         let commit = self.node.committed().min(self.node.matched(seat));
         let has_probe = leader.followers[seat].awaits_round.map(|_| true);
         let round_trip_ms = self.election.distance_to_tell().filter(|_| self.seat == WARD);
-        let poll = Poll { round: leader.round, commit, has_probe, round_trip_ms };
+        let repairs = Some(leader.followers[seat].repairs);
+        let poll = Poll { round: leader.round, commit, has_probe, round_trip_ms, repairs };
         self.send_thriftily(seat, poll.into(), turn);
     }
 

@@ -30,6 +30,7 @@ mod leader;
 mod learner;
 mod mending;
 mod mover;
+mod paging;
 mod post;
 mod pull;
 mod recovery;
@@ -283,8 +284,10 @@ impl Group {
     pub fn handle_link_lost(&mut self, peer: HostId, turn: &mut Turn) {
         let Some(seat) = self.seat_of(peer) else { return };
         self.election.note_link_lost(turn.now, seat);
+        self.copying.pull.iter_mut().for_each(|pull| pull.note_link_lost(seat));
+        self.backfill.iter_mut().for_each(|backfill| backfill.note_link_lost(seat));
         if self.is_leader() {
-            self.node.throttle(seat);
+            self.node.rewind(seat);
         }
     }
 

@@ -22,15 +22,18 @@ use amalgam_wire::replica::{self, CaughtUp, LogCopy, Point, Position, Pulled};
 use prost::Message;
 use rand::Rng;
 
-use super::{Condition, Group, holder::KeptCopy};
+use super::{Condition, Group, holder::KeptCopy, paging::Paging};
 use crate::{
     Time,
     ledger::Ledger,
+    pager::Copier,
     replica::{Seat, Turn, consensus, parts::Assembly},
 };
 
-/// How long to wait for the log's next part, which the holder has in memory. The wait doubles.
+/// How long to wait for the log's next part, which the holder has in memory: longer if pages are slow, but not much,
+/// since a replica does not campaign while it pulls. The wait doubles.
 const PART_PATIENCE: Duration = Duration::from_millis(100);
+const PART_PATIENCE_MAX: Duration = Duration::from_secs(1);
 
 /// A pull that leads nowhere is repeated no faster than this.
 const PULL_INTERVAL: Duration = Duration::from_millis(5);
@@ -48,6 +51,15 @@ pub struct Pull {
     /// How often the present request has been sent, and until when the last is awaited.
     requests: u32,
     awaited_until: Time,
+    paging: Paging,
+}
+
+impl Pull {
+    pub fn note_link_lost(&mut self, seat: Seat) {
+        if seat == self.holder && self.requests > 0 {
+            self.awaited_until = self.awaited_until.min(self.paging.overdue_after_loss());
+        }
+    }
 }
 
 /// Copies of the log that are on their way to this replica, or from it.
@@ -86,6 +98,7 @@ impl Group {
             assembly: Assembly::default(),
             requests: 0,
             awaited_until: start_at,
+            paging: Paging::default(),
         });
     }
 
@@ -117,17 +130,24 @@ impl Group {
         }
         let applied = if hopes_for_a_tail { 0 } else { self.store.applied.index };
         let offset = pull.assembly.offset();
-        pull.awaited_until = turn.now + PART_PATIENCE.max(turn.answer_time) * (1 << pull.requests);
-        pull.requests += 1;
-        self.send(holder, replica::Pull { id, applied, offset }, turn);
+        // It does not wait for room in the pager's window, since an election or a recovery may be waiting for it.
+        let patience = [PART_PATIENCE, PART_PATIENCE_MAX];
+        let (terms, overdue_at) =
+            pull.paging.ask(Copier::Log(self.store.group), pull.requests, patience, turn);
+        (pull.awaited_until, pull.requests) = (overdue_at, pull.requests + 1);
+        self.send(holder, replica::Pull { id, applied, offset, terms: Some(terms) }, turn);
     }
 
     pub(super) fn handle_pulled(&mut self, from: Seat, pulled: Pulled, turn: &mut Turn) {
-        let Pulled { id, part } = pulled;
+        let Pulled { id, part, timing } = pulled;
+        let mut given_up = Paging::default();
+        let paging = self.copying.pull.as_mut().map_or(&mut given_up, |it| &mut it.paging);
+        paging.note_page(timing, part.bytes.len(), turn);
         let is_awaited =
             |it: &&mut Pull| (it.holder, it.id, it.assembly.offset()) == (from, id, part.offset);
         let Some(pull) = self.copying.pull.as_mut().filter(is_awaited) else { return };
         (pull.requests, pull.awaited_until) = (0, Time::default());
+        turn.disk.pager.release(Copier::Log(self.store.group));
         if let Some(copy) = pull.assembly.add(&part).and_then(|whole| LogCopy::decode(whole).ok()) {
             self.finish_pull(from, copy, turn);
         }

@@ -160,7 +160,8 @@ impl Group {
             self.election.note_probe_heard();
         }
         self.node.follow(from, poll.commit);
-        self.send(from, Polled { round: poll.round, commit: self.node.committed() }, turn);
+        let Poll { round, repairs, .. } = poll;
+        self.send(from, Polled { round, commit: self.node.committed(), repairs }, turn);
     }
 
     fn note_leader(&mut self, now: Time, leader: Seat) {
