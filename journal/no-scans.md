@@ -24,7 +24,7 @@ Profiles of the real daemons then showed, one after the other:
 | cost | share, or size | what bounds it now |
 | --- | --- | --- |
 | each ballot listed its birth host's open votes | 48% of the samples | it gives up beyond 256, and the birth host asks |
-| the look at branches that stand still | 37%, in turns of 55 ms | shares of 4,096, one in each interval |
+| the look at branches that stand still | 37%, in flushes of up to 60 ms | shares of 4,096, one in each interval |
 | one lost server aborted 20,000 branches | 180 ms in one turn | handlers stop and deaths are declared at once, and the rest goes 512 to a turn |
 | five full sockets made one turn of 16,000 messages | 214 ms | no further link is read after 2,048 |
 

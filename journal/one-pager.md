@@ -20,7 +20,7 @@ The groups of a host share the window. A pull never waits for room, since an ele
 
 ## Wrong guesses
 - **The pager would be enough.** It mended both restarts. Under a steady load the link stayed full, with a quarter of its bytes reaching the log. The rest were appends: repeated after each answer to an old poll, and doubled by detours.
-- **A wait may be as long as any page has taken.** After a holder's pause, one lost request then cost up to 40 s, and six seeds of the replicas' fuzzer did not catch up in time. The wait is now at most what the page takes at 1 Mbit/s.
+- **A wait may be as long as any page has taken.** After a holder's pause, one lost request could then cost 40 s, and six seeds of the replicas' fuzzer did not catch up in time. The wait is now at most what the page takes at 1 Mbit/s.
 - **A small request gets a small page.** A page has at least one record. Five groups each asked for 16 KiB and got 200 KB, which held a link of 5 Mbit/s up for 2.9 s. A backfill now waits until the window has room for a large record.
 - **A silent follower needs no entries at all.** A leader that was deposed unawares learns that from its next append, so one more is let through.
 

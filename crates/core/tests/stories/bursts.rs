@@ -11,6 +11,8 @@ use crate::stage::{Process, Stage};
 const CROWDS: [u64; 3] = [1_000, 10_000, 50_000];
 const HOSTS: HostId = 6;
 
+type Event<'a> = &'a dyn Fn(&mut Stage);
+
 /// Host 0 has begun a crowd of transactions, each of which holds locks on hosts 1 and 2. The other hosts have no part in them.
 struct Crowd {
     stage: Stage,
@@ -59,7 +61,7 @@ fn an_event_that_concerns_one_transaction_takes_few_steps_beside_any_crowd() {
         let mut crowd = Crowd::of(size);
         let ([owner, _], [_, server]) = (crowd.bystander(0, "d"), crowd.bystander(0, "e"));
         crowd.bystander(4, "f");
-        let events: [(&str, &dyn Fn(&mut Stage)); 4] = [
+        let events: [(&str, Event); 4] = [
             ("an owner leaves", &|it| it.kill(owner)),
             ("a server dies, which is news", &|it| it.kill(server)),
             ("a server attaches", &|it| _ = it.server(1, "e")),
@@ -70,7 +72,7 @@ fn an_event_that_concerns_one_transaction_takes_few_steps_beside_any_crowd() {
             assert!(steps < 100, "{steps} steps beside {size} when {what}");
         }
         assert!(crowd.stage.counter(1, "declared_dead") > 0);
-        assert_eq!(crowd.stage.status(1).transactions as u64, size, "the crowd is untouched");
+        assert_eq!(crowd.stage.status(1).transactions, size, "the crowd is untouched");
     }
 }
 
@@ -87,10 +89,10 @@ fn a_server_that_dies_under_a_crowd_costs_few_steps_and_bytes_for_each_transacti
         });
         let steps = crowd.steps_of(|it| it.kill(store));
         assert_eq!(crowd.stage.counter(1, "declared_dead"), size / 2);
-        let ended_at_once = size - crowd.stage.status(2).transactions as u64;
+        let ended_at_once = size - crowd.stage.status(2).transactions;
         assert!(ended_at_once <= 2048, "{ended_at_once} aborts in one turn");
         let steps = steps + crowd.steps_of(|it| it.pass_ms(1));
-        assert_eq!(crowd.stage.status(2).transactions as u64, size / 2);
+        assert_eq!(crowd.stage.status(2).transactions, size / 2);
         assert!(steps < 30 * size, "{steps} steps for {size}");
         assert!(bytes.get() < 1000 * size, "{} bytes for {size}", bytes.get());
     }
