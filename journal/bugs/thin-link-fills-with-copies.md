@@ -33,3 +33,4 @@ Slow was taken for lost, in seven places. Each repeat made the link slower.
 
 ## Tests
 `crates/core/tests/replicas/thin_links.rs` checks that a host catches up with at most 1.2 times what it lacked. `crates/replica/src/pager.rs` has the tests of sizes and waits.
+`a_fence_whose_answer_is_slow_does_not_get_it_again_and_again` and `a_standby_on_a_thin_link_gets_each_record_about_once` are for the other two copiers.

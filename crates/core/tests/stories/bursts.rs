@@ -3,7 +3,11 @@
 use std::{cell::Cell, rc::Rc};
 
 use amalgam_core::Input;
-use amalgam_wire::{HostId, frame::Framed};
+use amalgam_wire::{
+    HostId,
+    frame::Framed,
+    peer::{Message, NewsUpdate},
+};
 use bytes::BytesMut;
 
 use crate::stage::{Process, Stage};
@@ -117,5 +121,48 @@ fn a_crowd_that_stands_still_is_looked_over_a_little_at_a_time() {
         crowd.stage.pass_ms(1);
         let steps = crowd.stage.host(2).steps() - before;
         assert!(steps < 10_000, "{steps} steps in a millisecond");
+    }
+}
+
+/// 0.4.0 has another digest of the news. Here host 1 has, as far as the others can tell.
+#[test]
+fn hosts_that_compute_the_digest_of_the_news_differently_work_together_and_ask_for_it_at_most_once()
+{
+    let mut stage = Stage::new(HOSTS);
+    let (owner, lost, other) = (stage.owner(0), stage.server(1, "a"), stage.server(2, "b"));
+    stage.warm_up(owner, &[lost, other]);
+    stage.kill(lost);
+    let carry = |stage: &mut Stage| {
+        for _ in 0..10 {
+            stage.pass_ms(1);
+            for update in stage.lost.iter_mut().filter_map(|it| update_in(&mut it.2)) {
+                update.digest = update.digest.rotate_left(1);
+                update.since = update.since.map(|it| it.rotate_left(1));
+            }
+            stage.hop();
+        }
+    };
+    for _ in 0..20 {
+        stage.heal();
+        let (server, txn) = (stage.server(1, "a"), stage.begin(owner));
+        stage.lose(|from, to, _| from == 1 || to == 1);
+        stage.call(txn, &[owner, other]);
+        stage.send_call(owner, None, txn, server);
+        carry(&mut stage);
+        stage.reply_if_called(server);
+        carry(&mut stage);
+        assert_eq!(stage.returned(owner), Ok(()));
+        stage.kill(server);
+        carry(&mut stage);
+        assert!(!stage.ended(other));
+    }
+    assert_eq!(stage.counter(1, "declared_dead"), 20);
+    assert!((0..HOSTS).all(|host| stage.counter(host, "news_asked_for") <= 1));
+}
+
+fn update_in(message: &mut Message) -> Option<&mut NewsUpdate> {
+    match message {
+        Message::News(all) => Some(all),
+        other => other.news_mut()?.as_mut(),
     }
 }

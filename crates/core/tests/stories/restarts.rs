@@ -154,6 +154,24 @@ fn much_redo_comes_back_in_pages() {
 }
 
 #[test]
+fn a_fence_whose_answer_is_slow_does_not_get_it_again_and_again() {
+    let (mut stage, owner, store) = one_store();
+    stage.transact(owner, &[store]);
+    stage.hang_disks(4..8);
+    stage.redo_bytes = 300;
+    (0..20).for_each(|_| _ = stage.transact(owner, &[store]));
+    stage.lose(|_, _, it| matches!(it, Message::Fenced(_)));
+    stage.put_disk(4, MemoryStorage::new());
+    lose_power(&mut stage);
+    stage.pass_ms(1000);
+    let parts = |it: &Message| if let Message::Fenced(it) = it { it.parts.len() } else { 0 };
+    let under_way: usize = stage.lost.iter().map(|(.., it)| parts(it)).sum();
+    assert!((1..=40).contains(&under_way), "{under_way} parts are under way, of 20");
+    stage.deliver_lost();
+    assert!(stage.counter(4, "records_collected") >= 20);
+}
+
+#[test]
 fn no_earlier_vote_counts_after_the_fence_not_even_a_readers() {
     for restart in RESTARTS {
         for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {

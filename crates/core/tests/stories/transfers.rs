@@ -1,6 +1,6 @@
 //! A service's records move between hosts 4, 8 and 12, whose groups share no replica. Its callers are on host 0.
 
-use amalgam_core::Service;
+use amalgam_core::{Input, Service};
 use amalgam_wire::{
     HostId, Lsn, Outcome, Style, TxnId, Vote,
     local::{self, Notice},
@@ -26,8 +26,13 @@ struct Plot {
 
 impl Plot {
     fn new() -> Self {
-        let mut stage =
-            Stage::with(HOSTS, |it| (it.checkpoint_bytes, it.follow_bytes) = (1 << 30, 500_000));
+        Self::with_segments(64 << 10)
+    }
+
+    fn with_segments(bytes: u32) -> Self {
+        let mut stage = Stage::with(HOSTS, |it| {
+            (it.segment_bytes, it.checkpoint_bytes, it.follow_bytes) = (bytes, 1 << 30, 500_000)
+        });
         let (owner, store) = (stage.owner(0), stage.server(4, "store"));
         let (name, server, hosts) = ("stock".into(), "store".into(), vec![4, 8, 12]);
         let service = Service {
@@ -587,4 +592,26 @@ fn a_standby_replays_from_the_beginning_once_it_follows_another_copy() {
     let standby = start_with(&mut plot.stage, 8, &bookmark);
     let seen = watch(&mut plot.stage, standby, 3000);
     assert_eq!((seen.beginnings, seen.previewed.len()), (1, LARGE));
+}
+
+#[test]
+fn a_standby_on_a_thin_link_gets_each_record_about_once() {
+    const BYTES_PER_MS: usize = 500;
+    let mut plot = Plot::with_segments(4 << 20);
+    plot.stage.redo_bytes = 10_000;
+    plot.commit(600);
+    plot.stage.lose(|_, _, it| matches!(it, Message::CopyPage(_)));
+    plot.standby(8);
+    let (began, mut received) = (plot.stage.now, 0);
+    while plot.imported(8) < 600 || !plot.stage.lost.is_empty() {
+        assert!(plot.stage.now.since(began).as_secs() < 30, "it has {}", plot.imported(8));
+        if plot.stage.lost.is_empty() {
+            plot.stage.pass_ms(1);
+        } else if let (from, to, Message::CopyPage(page)) = plot.stage.lost.remove(0) {
+            received += page.records.len();
+            plot.stage.pass_ms((page.records.len() * 10_000 / BYTES_PER_MS) as u64);
+            plot.stage.input(to, Input::Message(from, page.into()));
+        }
+    }
+    assert!(received <= 720, "{received} records for 600");
 }
