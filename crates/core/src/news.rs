@@ -94,7 +94,7 @@ struct Held {
 
 impl Newsfeed {
     pub fn new(config: &Config) -> Self {
-        Self { record_bytes_max: config.segment_bytes as usize / 2, ..Self::default() }
+        Self { record_bytes_max: config.record_bytes_max(), ..Self::default() }
     }
 
     pub fn table(&self) -> &News {

@@ -119,7 +119,7 @@ impl Custodian {
         }
         let released = Released { host, position, except: except.clone(), after_term };
         // A record must fit a segment. The parts are released later, when that host is in doubt about fewer.
-        if released.encoded_len() <= cx.config.segment_bytes as usize / 2
+        if released.encoded_len() <= cx.config.record_bytes_max()
             && cx.replicas.own_ledger().held().released_by(&released).next().is_some()
             && !planted!("never-released")
         {
