@@ -6,11 +6,11 @@ kind: hang
 
 Known from the manual, and reproduced by its test.
 
-**How it shows.** A member aborts as `timeout`. No answer is wrong. [A pool misses three rarer waits too](java-pool-misses-rare-waits.md).
+**How it shows.** A member aborts as `timeout`. No answer is wrong.
 
 **Cause.** Only a pool labels its sessions and watches their statements. Of an unknown resource, [nothing can be seen](java-enlisted-resource-is-not-watched.md).
 
-**What was tried.** The waits among one database's enlisted connections were watched for a while. Now [databases take part only through a pool](../java-databases.md), and XA itself tells of no wait.
+**What was tried.** The waits among one database's enlisted connections were watched for a while. Now [databases take part only through a pool](../java-databases.md), and XA itself tells of no wait. Nor can it be guessed: a thread that waits in an unknown resource looks like one that computes, and only that thread can roll its branch back.
 
 **Way around.** Give the resource a short timeout for its locks.
 

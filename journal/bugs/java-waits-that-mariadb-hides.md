@@ -2,7 +2,7 @@
 state: open
 kind: hang
 ---
-# A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when MariaDB does not say who holds its lock or after a plain `suspend`
+# A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when its database does not say who holds its lock or after a plain `suspend`
 
 Known from reading the code, and reproduced by its tests. The hang is gone, but not the wrong reason.
 
@@ -25,4 +25,15 @@ Known from reading the code, and reproduced by its tests. The hang is gone, but 
 
 **Cost.** C also aborts in the second history, which has no cycle. Both the wrong reason and that abort also remain of a wait for a transaction that JTA's plain `suspend` has set aside.
 
-**Tests.** `expectedToFailCycleThroughAlterTableIsCalledDeadlock` demands `conflict` until there is a way to prove more. Also `cycleThroughReadLockEndsBesideMonitorAndLongTransaction` and `queueBehindAlterTableAbortsNobody`.
+Two waits for rows end in the same way: [one of several outside readers in MariaDB, and a writer that shares its row in PostgreSQL](java-pool-misses-rare-waits.md).
+
+**What was weighed, and not built.**
+
+| way | why not |
+| --- | --- |
+| Refuse a pool that cannot read `metadata_locks` | MariaDB has that off by default, and turning it on takes a restart. So nearly every program of 0.4.0 would stop, to spare an abort that `transact` retries. The abort names `performance_schema` instead |
+| Have each branch probe whether it holds the table's lock | The probe must run in the program's session, where it overwrites `ROW_COUNT()` and the warnings, and drains a streamed result. That trades a wrong reason for a wrong answer |
+| Keep our own table of the tables that each statement names | A view, trigger or foreign key takes locks that no text names, and a rollback to a savepoint may free some. It would still be a guess |
+| Rule out all other sessions | An idle session may hold the lock by `LOCK TABLES` or `HANDLER`, so this proves something only on a server that nobody else uses |
+
+**Tests.** The two that are expected to fail in `UnseenWaitTest`. `expectedToFailCycleThroughAlterTableIsCalledDeadlock` demands `conflict` until there is a way to prove more. Also `cycleThroughReadLockEndsBesideMonitorAndLongTransaction` and `queueBehindAlterTableAbortsNobody`.

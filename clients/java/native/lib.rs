@@ -6,11 +6,13 @@
 //! - [`resource`] is the two-phase server that stands for one XA resource manager.
 //! - [`votes`] keeps that server's log, and [`recovery`] finishes the branches that no owner will.
 //! - [`waits`] shows the resource manager's lock waits to the deadlock detector, and [`suspensions`] those for a thread.
+//! - [`postgres_text`] reads the SQL that a pool sends to PostgreSQL.
 //! - [`exports`] and [`upcalls`] are the two directions of JNI.
 
 mod exports;
 mod owner;
 mod plans;
+mod postgres_text;
 mod recovery;
 mod resource;
 mod suspensions;

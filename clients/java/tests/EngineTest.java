@@ -204,6 +204,62 @@ public class EngineTest extends Fixture {
   }
 
   @Test
+  public void routineThatEverybodyMayRunIsRefusedUnlessItIsNamed() throws Exception {
+    makeTable("MyISAM");
+    newUser();
+    var login = Rig.url().replace("root", cell);
+    var note = "INSERT INTO " + cell + ".notes VALUES (1)";
+    Rig.sql("CREATE ROLE crowd");
+    Rig.sql("GRANT crowd TO PUBLIC");
+    for (var way :
+        List.of(
+            "PROCEDURE @.`no``te` PUBLIC",
+            "FUNCTION @.note crowd",
+            "PROCEDURE sys.note PUBLIC",
+            "PROCEDURE sys.note @@localhost")) {
+      var words = way.replaceFirst("@", cell).split(" ");
+      var routine = words[0] + " " + words[1];
+      var body = "() RETURNS INT BEGIN " + note + "; RETURN 1; END";
+      Rig.sql("CREATE " + routine + (words[0].equals("FUNCTION") ? body : "() " + note));
+      Rig.sql("GRANT EXECUTE ON " + routine + " TO " + words[2]);
+      var name = words[1].replace("`no``te`", "no`te");
+      try {
+        for (var mode : List.of("ANSI_QUOTES", "HIGH_NOT_PRECEDENCE")) {
+          var settings = "&sessionVariables=sql_quote_show_create=0,sql_mode=" + mode;
+          var source = new MariaDbDataSource(login + settings);
+          var error = assertThrows(SQLException.class, () -> amalgam.dataSource(cell, source));
+          assertSays(name, error);
+        }
+        amalgam.dataSource(Rig.newCell(), new MariaDbDataSource(login), Set.of(name));
+      } finally {
+        Rig.sql("DROP " + routine);
+      }
+    }
+    Rig.sql("DROP ROLE crowd");
+  }
+
+  @Test
+  public void noSettingHidesTableOrRole() throws Exception {
+    final var login = Rig.url().replace("root", cell) + "&sessionVariables=";
+    newUser();
+    Rig.sql("CREATE ROLE porter");
+    grant("porter");
+    var nulling = new MariaDbDataSource(login + "sql_mode=EMPTY_STRING_IS_NULL");
+    assertSays("porter", assertThrows(SQLException.class, () -> amalgam.dataSource(cell, nulling)));
+    makeTable("MyISAM");
+    Biller.sql(database, "CREATE TABLE memos LIKE notes");
+    try {
+      grant("INSERT ON @.*");
+      var limited = new MariaDbDataSource(login + "sql_select_limit=1");
+      var error = assertThrows(SQLException.class, () -> amalgam.dataSource(cell, limited));
+      assertSays("notes", error);
+      assertSays("memos", error);
+    } finally {
+      Biller.sql(database, "DROP TABLE memos");
+    }
+  }
+
+  @Test
   public void userWhoMayListAllTablesNeedsNoNamesOnceAllHaveXa() throws Exception {
     makeTable("MyISAM");
     Biller.sql(database, "CREATE TRIGGER note AFTER INSERT ON bills FOR EACH ROW " + NOTE);

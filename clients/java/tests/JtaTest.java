@@ -185,10 +185,12 @@ public class JtaTest extends Fixture {
     manager.commit();
     manager.begin();
     assertThrows(SQLException.class, () -> kept.execute("SELECT 1"));
-    pool.getConnection().setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
+    pool.getConnection().setNetworkTimeout(Runnable::run, 60_000);
     assertEquals(session, Biller.sql(pool, "SELECT CONNECTION_ID()"));
     manager.commit();
-    assertEquals(List.of("SERIALIZABLE"), Biller.sql(pool, "SELECT @@tx_isolation"));
+    try (var next = pool.getConnection()) {
+      assertEquals(0, next.getNetworkTimeout());
+    }
   }
 
   @Test

@@ -152,8 +152,14 @@ public class PostgresPoolTest extends PostgresFixture {
     }
   }
 
+  /** Makes books a pool whose transactions may choose any level. */
+  private void allowEveryLevel() throws SQLException {
+    books = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_UNCOMMITTED);
+  }
+
   @Test
   public void levelCanBeChosenUntilTheFirstQuery() throws Exception {
+    allowEveryLevel();
     manager.begin();
     var connection = books.getConnection();
     connection.getWarnings();
@@ -198,6 +204,7 @@ public class PostgresPoolTest extends PostgresFixture {
 
   @Test
   public void firstStatementChoosesTheLevelAfterSetters() throws Exception {
+    allowEveryLevel();
     for (var level : List.of("read uncommitted", "read committed", "repeatable read")) {
       assertEquals(level, levelAfter("SET TRANSACTION ISOLATION LEVEL " + level));
       assertEquals(level, levelAfter("/* committed */ SET transaction_isolation='" + level + "'"));
@@ -224,6 +231,7 @@ public class PostgresPoolTest extends PostgresFixture {
     Amalgam.Work<?, SQLException> write = txn -> Biller.sql(books, report) + order(books);
     var refusal = assertThrows(SQLException.class, () -> amalgam.transact(write));
     assertEquals("25006", refusal.getSQLState());
+    allowEveryLevel();
     var weak = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED";
     var key = "ALTER TABLE " + cell + " ADD UNIQUE (n) DEFERRABLE";
     assertEquals("read committed", levelAfter(weak, "SET TRANSACTION NOT DEFERRABLE; " + key));
@@ -231,6 +239,8 @@ public class PostgresPoolTest extends PostgresFixture {
 
   @Test
   public void levelCanBeChosenAfterStatementsThatTakeNoSnapshot() throws Exception {
+    final var strict = books;
+    allowEveryLevel();
     manager.begin();
     books.getConnection().setSchema("public");
     Biller.sql(books, "SET LOCAL lock_timeout = '9s'; SET transaction_isolation = serializable");
@@ -241,7 +251,7 @@ public class PostgresPoolTest extends PostgresFixture {
         "SELECT current_setting(name) FROM unnest(ARRAY['search_path', 'lock_timeout',"
             + " 'transaction_read_only', 'transaction_isolation']) name";
     assertEquals(List.of("public", "9s", "on", "read committed"), Biller.sql(books, state));
-    assertEquals("committed", result(once(10, () -> order(books))));
+    assertEquals("committed", result(once(10, () -> order(strict))));
     manager.commit();
     var weak = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED";
     var write = "SET lock_timeout = 0; INSERT INTO " + cell + " VALUES (1)";
@@ -256,11 +266,14 @@ public class PostgresPoolTest extends PostgresFixture {
       name.next();
       final var snapshot = "SET TRANSACTION SNAPSHOT '" + name.getString(1) + "'";
       insert(books);
+      final var strict = books;
+      allowEveryLevel();
       manager.begin();
       Biller.sql(books, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
       Biller.sql(books, snapshot);
       assertEquals("0", count(books));
       manager.commit();
+      books = strict;
       assertSays("REPEATABLE READ", assertThrows(SQLException.class, () -> levelAfter(snapshot)));
     }
   }
@@ -313,6 +326,9 @@ public class PostgresPoolTest extends PostgresFixture {
             function + "SECURITY DEFINER BEGIN ATOMIC DELETE FROM @; END",
             function + "AS 'DELETE FROM @';" + definer + "'BEGIN PERFORM way.f(); END'",
             definer + "'BEGIN EXECUTE current_user; END'",
+            definer + "'BEGIN PERFORM ts_stat(current_user); END'",
+            definer + "'BEGIN DELETE FROM way.U&\"s\\0075ms\"; END'",
+            function + "SECURITY DEFINER BEGIN ATOMIC SELECT ts_stat(current_user); END",
             reference + " ON DELETE CASCADE",
             parent + "ALTER TABLE @ INHERIT way.t",
             parent + "CREATE RULE r AS ON DELETE TO way.t DO ALSO DELETE FROM @",

@@ -3,6 +3,7 @@ package amalgam;
 import amalgam.Session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,8 +114,15 @@ final class BranchLease extends Lease {
     return isolation == Connection.TRANSACTION_SERIALIZABLE;
   }
 
-  /** MariaDB would accept a late change, and apply it only to the next transaction. */
   Object setIsolation(int level) throws Exception {
+    if (level != isolation && Session.isWeaker(level, pool.isolation)) {
+      throw new SQLFeatureNotSupportedException(Session.WEAKER_LEVEL, "0A000");
+    }
+    return changeIsolation(level);
+  }
+
+  /** MariaDB would accept a late change, and apply it only to the next transaction. */
+  Object changeIsolation(int level) throws Exception {
     if (level != isolation) {
       undoStart();
       if (isStarted) {

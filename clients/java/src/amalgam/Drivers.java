@@ -57,6 +57,16 @@ final class Drivers {
     }
   }
 
+  /** Whether a connection to PostgreSQL has standard_conforming_strings off. Null if unknown. */
+  static Boolean isEscaping(Connection connection) {
+    try {
+      Object driver = connection.unwrap(Connection.class);
+      return !(Boolean) driver.getClass().getMethod("getStandardConformingStrings").invoke(driver);
+    } catch (ReflectiveOperationException | SQLException wrapped) {
+      return null;
+    }
+  }
+
   /** Whether a connection to PostgreSQL is known to be in a transaction. */
   static boolean isInTransaction(Connection connection) throws SQLException {
     try {

@@ -3,9 +3,13 @@ package amalgam;
 import amalgam.FullText.Table;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,8 +24,7 @@ final class Engines {
   private static final int NO_SUCH_TABLE = 1146;
   private static final int NAMED_MAX = 10;
   private static final String WITHOUT_XA =
-      "/*M! SET STATEMENT lock_wait_timeout = 0 FOR */"
-          + " SELECT table_schema, table_name, engine, DATABASE() FROM information_schema.TABLES"
+      "SELECT table_schema, table_name, engine, DATABASE() FROM information_schema.TABLES"
           + " WHERE table_schema NOT IN ('mysql', 'sys', 'information_schema',"
           + " 'performance_schema') AND table_type IN ('BASE TABLE', 'SYSTEM VERSIONED')"
           + " AND engine NOT IN (SELECT engine FROM information_schema.ENGINES WHERE xa = 'YES')";
@@ -37,11 +40,21 @@ final class Engines {
           + " FROM information_schema.ROUTINES WHERE security_type <> 'INVOKER'"
           + " UNION ALL SELECT table_schema, table_name, 'view', definer"
           + " FROM information_schema.VIEWS WHERE security_type <> 'INVOKER') code"
-          + " WHERE place NOT IN ('mysql', 'sys') AND NOT BINARY definer <=> BINARY CURRENT_USER()";
+          + " WHERE place <> 'mysql' AND (place <> 'sys' OR kind = 'routine')"
+          + " AND NOT (BINARY definer <=> BINARY CURRENT_USER())";
+
+  private static final String ROUTINES =
+      "SELECT routine_schema, routine_name, routine_type FROM information_schema.ROUTINES";
+  /** A line of SHOW GRANTS, whose quotes depend on sql_mode. */
+  private static final Pattern ROUTINE_GRANT =
+      Pattern.compile(
+          "(?s)GRANT [A-Z, ]*EXECUTE[A-Z, ]* ON (?<type>PROCEDURE|FUNCTION|PACKAGE(?: BODY)?)"
+              + " (?<quote>[`\"])(?<place>.+?)\\2\\.\\2(?<name>.+)\\2 TO .*");
 
   private static final String IDLE_ROLES =
       "SELECT DISTINCT role_name FROM information_schema.APPLICABLE_ROLES WHERE BINARY role_name"
-          + " NOT IN (SELECT BINARY IFNULL(role_name, '') FROM information_schema.ENABLED_ROLES)";
+          + " NOT IN (SELECT BINARY role_name FROM information_schema.ENABLED_ROLES"
+          + " WHERE role_name IS NOT NULL)";
 
   private final Set<String> named;
   /** Empty if there is none. */
@@ -66,7 +79,9 @@ final class Engines {
   }
 
   private String findObjection(Session session) throws SQLException {
-    List<String[]> tables = unnamed(session.rows(WITHOUT_XA));
+    String patience =
+        session instanceof MariaDbSession ? "SET STATEMENT lock_wait_timeout = 0 FOR " : "";
+    List<String[]> tables = unnamed(session.rows(patience + WITHOUT_XA));
     List<String[]> writable = new ArrayList<>();
     for (String[] row : tables) {
       if (mayWrite(new Table(row[0], row[1]), session)) {
@@ -96,12 +111,36 @@ final class Engines {
       return List.of("any trigger that MySQL hides");
     }
     List<String> deputies = new ArrayList<>(describe(unnamed(session.rows(DEPUTIES))));
+    deputies.addAll(describe(unnamed(hiddenRoutines(session))));
     for (String[] role : session.rows(IDLE_ROLES)) {
       if (!named.contains(role[0])) {
         deputies.add(role[0] + " (role)");
       }
     }
     return deputies;
+  }
+
+  /** The catalog leaves out a routine that the user may run only as a member of PUBLIC. */
+  private static List<String[]> hiddenRoutines(Session session) throws SQLException {
+    List<String[]> hidden = new ArrayList<>();
+    Set<List<String>> listed = new HashSet<>();
+    for (String[] row : session.rows(ROUTINES)) {
+      listed.add(List.of(row[0], row[1].toLowerCase(Locale.ROOT), row[2]));
+    }
+    String own = session.value("SELECT DATABASE()");
+    for (String[] line : session.rows("SHOW GRANTS")) {
+      Matcher grant = ROUTINE_GRANT.matcher(line[0]);
+      if (grant.matches()) {
+        String quote = grant.group("quote");
+        String place = grant.group("place").replace(quote + quote, quote);
+        String name = grant.group("name").replace(quote + quote, quote);
+        var routine = List.of(place, name.toLowerCase(Locale.ROOT), grant.group("type"));
+        if (!place.equals("mysql") && !listed.contains(routine)) {
+          hidden.add(new String[] {place, name, "routine", own});
+        }
+      }
+    }
+    return hidden;
   }
 
   /** Each row has a database, a name, a kind, and the session's database. */
@@ -138,6 +177,7 @@ final class Engines {
 
   /** No view shows the right to delete, if it comes from a role or a pattern. */
   private static boolean mayWrite(Table table, Session session) throws SQLException {
+    session.requireLegible(table);
     if (session.value(WRITABLE_COLUMN, table.schema(), table.name()) != null) {
       return true;
     }

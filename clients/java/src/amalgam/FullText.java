@@ -62,7 +62,8 @@ final class FullText {
       boolean isOpaque,
       boolean isForeign,
       boolean isPlain) {
-    static Code of(String schema, String sql, boolean isForeign, boolean isPlain) {
+    static Code of(String schema, String text, boolean isForeign, boolean isPlain) {
+      String sql = MariaDbText.withoutVersions(text);
       Set<String> words = wordsOf(schema + " " + sql);
       long searches = SEARCH.matcher(sql).results().count();
       boolean isOpaque = sql.isEmpty() || words.contains("execute");
@@ -84,7 +85,7 @@ final class FullText {
   private static final int LOCK_WAIT_TIMEOUT = 1205;
   private static final int LEARNED_MAX = 10_000;
   private static final Set<String> WRITES = Set.of("insert", "update", "delete", "replace", "load");
-  private static final Pattern SEARCH = Pattern.compile("(?i)\\bagainst\\s*+[-(/#]");
+  private static final Pattern SEARCH = Pattern.compile("(?i)(?:\\b|(?<=\\d))against\\s*+[-(/#*]");
   private static final Pattern DEFINES =
       Pattern.compile("Com_(create_(view|procedure|function|package_body|trigger)|rename_table)");
   /** In a view's text, as MariaDB spells it: a stored function, or whatever rows come from. */
@@ -96,12 +97,12 @@ final class FullText {
       Pattern.compile("(?s)/\\*.*?\\*/|'(?:[^'\\\\]++|\\\\.)*+'|\"[^\"]*+\"|\\b\\d++\\b|[\\s,?]++");
   private static final String DEFINITIONS =
       "SET STATEMENT lock_wait_timeout = 0, max_error_count = 65535 FOR"
-          + " SELECT table_schema, table_name, view_definition, '', definer <> CURRENT_USER(), 1"
+          + " SELECT table_schema, table_name, view_definition, 0, definer <> CURRENT_USER(), 1"
           + " FROM information_schema.VIEWS WHERE table_schema NOT IN ('sys', 'mysql')"
-          + " UNION ALL SELECT routine_schema, routine_name, routine_definition, '',"
+          + " UNION ALL SELECT routine_schema, routine_name, routine_definition, 0,"
           + " definer <> CURRENT_USER(), 0"
           + " FROM information_schema.ROUTINES WHERE routine_schema NOT IN ('sys', 'mysql')"
-          + " UNION ALL SELECT event_object_schema, event_object_table, action_statement, 'on ',"
+          + " UNION ALL SELECT event_object_schema, event_object_table, action_statement, 1,"
           + " definer <> CURRENT_USER(), 0"
           + " FROM information_schema.TRIGGERS WHERE event_object_schema NOT IN ('sys', 'mysql')";
   private static final String LISTED =
@@ -172,7 +173,8 @@ final class FullText {
         String sql = Objects.requireNonNullElse(row[2], "");
         boolean isPlain = row[5].equals("1") && readsOnly(listed, sql);
         Code code = Code.of(row[0], sql, !"0".equals(row[4]), isPlain);
-        definitions.computeIfAbsent(row[3] + keyOf(row[1]), none -> new ArrayList<>()).add(code);
+        String key = (row[3].equals("1") ? "on " : "") + keyOf(row[1]);
+        definitions.computeIfAbsent(key, none -> new ArrayList<>()).add(code);
       }
       isPartial =
           session.rows("SHOW WARNINGS").stream()

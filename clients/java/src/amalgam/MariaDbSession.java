@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import javax.transaction.xa.XAException;
 
 /**
@@ -23,27 +22,22 @@ final class MariaDbSession extends Session {
   private static final int RECORD_CHANGED = 1020;
   private static final int NO_SUCH_SESSION = 1094;
   private static final int DEADLOCK = 1213;
-  private static final Pattern CALL = Pattern.compile("(?i)\\b(call|execute|handler)\\b");
-  private static final Pattern READ = Pattern.compile("(?i)\\b(select|call|execute|handler)\\b");
-  private static final Pattern QUERY =
-      Pattern.compile("(?is)(?:[\\s(]++|/\\*.*?\\*/)*+(select|with)\\b[^;]*+[;\\s]*+");
-  /** These lock whatever they read. */
-  private static final Pattern WRITE =
-      Pattern.compile("(?i)\\s*+(insert|update|delete|replace)\\b[^;]*+[;\\s]*+");
+  /** Our own reads begin with this. The largest limit is none. */
+  private static final String PINS =
+      "SET STATEMENT sql_select_limit = 18446744073709551615, sql_big_selects = 1,"
+          + " default_regex_flags = 0, sql_quote_show_create = 1";
 
-  private static final Pattern ABOUT_LAST_STATEMENT =
-      Pattern.compile("(?i)\\s*select\\s+(found_rows|row_count)\\s*\\(\\s*\\)[\\s\\w;]*");
   /** What a reset leaves as it is, and a variable that shows whether there was one. */
   private static final String IDENTITY =
       "SELECT CONNECTION_ID(), DATABASE(), CURRENT_ROLE(), @amalgam_used";
-  /** A character set must come before its collation. */
+  /** A character set must come before its collation. The pins would show among the settings. */
   private static final String SETTINGS =
-      "SELECT variable_name, session_value, variable_type RLIKE 'INT|DOUBLE'"
+      "/* unpinned */ SELECT variable_name, session_value, variable_type RLIKE 'INT|DOUBLE'"
           + " FROM information_schema.SYSTEM_VARIABLES"
           + " WHERE variable_scope = 'SESSION' AND read_only = 'NO'"
-          + " AND (NOT session_value <=> global_value OR variable_name RLIKE"
+          + " AND (NOT (session_value <=> global_value) OR variable_name RLIKE"
           + " '^(AUTOCOMMIT|T.*_ISOLATION|C.*_(CLIENT|CONNECTION|RESULTS))$')"
-          + " AND variable_name NOT RLIKE '^C.*_DATABASE$' ORDER BY variable_name";
+          + " AND variable_name NOT RLIKE '^C.*_DATABASE$' ORDER BY variable_name LIMIT 1000000";
 
   private final List<Object> settings = new ArrayList<>();
   /** Null if it cannot be made as new. */
@@ -58,6 +52,18 @@ final class MariaDbSession extends Session {
     super(physical, connection);
   }
 
+  /**
+   * The driver must know the true sql_mode, so that is not pinned. Instead no text of ours depends
+   * on it: none has a backslash, a double quote, an empty string, or NOT before a comparison.
+   */
+  @Override
+  String pinned(String sql) {
+    if (sql.startsWith("SET STATEMENT ")) {
+      return PINS + "," + sql.substring("SET STATEMENT".length());
+    }
+    return sql.startsWith("SELECT ") || sql.startsWith("SHOW ") ? PINS + " FOR " + sql : sql;
+  }
+
   @Override
   void remember() throws SQLException {
     identity = rows(IDENTITY).get(0);
@@ -66,12 +72,17 @@ final class MariaDbSession extends Session {
     }
     StringJoiner assignments = new StringJoiner(", ", "SET ", "");
     for (String[] setting : rows(SETTINGS)) {
+      if (setting[0].equals("SQL_MODE") && setting[1].isEmpty()) {
+        // Under EMPTY_STRING_IS_NULL, an empty parameter would be null.
+        assignments.add("SQL_MODE = 0");
+        continue;
+      }
       assignments.add(setting[0] + " = ?");
       boolean isUnset = setting[0].equals("CHARACTER_SET_RESULTS") && "".equals(setting[1]);
       Object value = setting[2].equals("1") ? new BigDecimal(setting[1]) : setting[1];
       settings.add(isUnset ? null : value);
     }
-    restore = assignments.toString();
+    restore = assignments.toString().contains("_ISOLATION = ") ? assignments.toString() : null;
   }
 
   /** Those of a new session could not be given back with their exact types. */
@@ -125,7 +136,7 @@ final class MariaDbSession extends Session {
     if (guard != null) {
       lease.pool.searches.refresh(this, false);
     }
-    run("DO GET_LOCK('" + label.globalId() + "', 0)");
+    run("DO GET_LOCK('" + label.globalId() + "', 0), " + NameTags.locks(number(), label));
     super.start(lease, first, kin);
     run("SET SESSION TRANSACTION READ ONLY");
   }
@@ -159,7 +170,7 @@ final class MariaDbSession extends Session {
   /** A procedure's handler can swallow a deadlock. */
   @Override
   boolean mayHideRollback(String sql) {
-    return CALL.matcher(sql).find();
+    return MariaDbText.mayCallProcedure(sql);
   }
 
   /** A driver may have connected anew, and several errors may roll back, so this asks. */
@@ -192,9 +203,7 @@ final class MariaDbSession extends Session {
 
   @Override
   boolean mayReadUnlocked(String sql) {
-    return READ.matcher(sql).find()
-        && !WRITE.matcher(sql).matches()
-        && !ABOUT_LAST_STATEMENT.matcher(sql).matches();
+    return MariaDbText.mayReadUnlocked(sql);
   }
 
   /** At SERIALIZABLE, InnoDB locks what it reads unless the statement commits by itself. */
@@ -203,12 +212,16 @@ final class MariaDbSession extends Session {
     pool.searches.refresh(this, false);
     FullText.Forecast forecast = pool.searches.forecast(sql, "", this);
     boolean mayHideSearch = forecast.care() != FullText.Care.NONE || forecast.mayHide();
-    if (!QUERY.matcher(sql).matches() || mayHideSearch) {
+    if (!MariaDbText.isQuery(sql) || mayHideSearch) {
+      return null;
+    }
+    boolean isAlone = value("SELECT @@autocommit AND NOT @@in_transaction").equals("1");
+    if (!isAlone && connection.getTransactionIsolation() != Connection.TRANSACTION_SERIALIZABLE) {
       return null;
     }
     return () -> {
-      boolean isAlone = value("SELECT @@autocommit AND NOT @@in_transaction").equals("1");
       if (isAlone) {
+        run("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE");
         run("START TRANSACTION");
       }
       try {
@@ -246,8 +259,21 @@ final class MariaDbSession extends Session {
   }
 
   @Override
+  Map<Long, Label> foreignBranches(Set<Long> sessions) throws SQLException {
+    Map<Long, Label> branches = new HashMap<>();
+    for (long session : sessions.isEmpty() ? sessions : NameTags.sessions(this)) {
+      Label found = sessions.contains(session) ? NameTags.read(session, this) : null;
+      if (found != null) {
+        branches.put(session, found);
+      }
+    }
+    return branches;
+  }
+
+  @Override
   Map<Long, String> runningStatements() throws SQLException {
-    return bySession("SELECT id, query_id FROM information_schema.PROCESSLIST WHERE info <> ''");
+    String list = "SELECT id, query_id FROM information_schema.PROCESSLIST WHERE LENGTH(info) > 0";
+    return bySession(list);
   }
 
   /** Only the waits for metadata locks that two looks share stood together with those for rows. */

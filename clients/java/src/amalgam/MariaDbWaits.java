@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reads from InnoDB which sessions wait for which.
@@ -28,12 +29,15 @@ final class MariaDbWaits {
       "BEGIN NOT ATOMIC START TRANSACTION WITH CONSISTENT SNAPSHOT;"
           + " DO 'NONCE', SLEEP((125000 - MICROSECOND(SYSDATE(6)) % 125000) / 1e6);"
           + " SELECT LOCATE('NONCE', t.trx_query), t.trx_mysql_thread_id, b.trx_mysql_thread_id,"
-          + " CONCAT_WS(' ', l.lock_table, l.lock_index, l.lock_data)"
+          + " CONCAT_WS(' ', l.lock_table, l.lock_index, l.lock_data),"
+          + " w.requested_lock_id, w.blocking_lock_id"
           + " FROM information_schema.INNODB_TRX t"
           + " LEFT JOIN information_schema.INNODB_LOCK_WAITS w"
-          + " ON w.requesting_trx_id = t.trx_id AND t.trx_id <> 0 AND w.blocking_trx_id <> 0"
+          + " ON w.requesting_trx_id = t.trx_id AND w.requested_lock_id = t.trx_requested_lock_id"
           + " LEFT JOIN information_schema.INNODB_TRX b ON b.trx_id = w.blocking_trx_id"
-          + " LEFT JOIN information_schema.INNODB_LOCKS l ON l.lock_id = w.requested_lock_id;"
+          + " AND b.trx_lock_structs > 0 AND b.trx_mysql_thread_id <> t.trx_mysql_thread_id"
+          + " LEFT JOIN information_schema.INNODB_LOCKS l ON l.lock_id = w.requested_lock_id"
+          + " LIMIT 18446744073709551615;"
           + " COMMIT; END";
   /** One transaction of the status report, if a session has it. */
   private static final Pattern ENTRY =
@@ -63,7 +67,8 @@ final class MariaDbWaits {
 
   static Set<Edge> edges(Session lookout, Resource warned) throws SQLException {
     for (int tries = 0; tries < TRIES; tries++) {
-      Set<Edge> edges = new HashSet<>();
+      // Each request and lock that holds it up, with the pairs of sessions that these may be of.
+      Map<String, Set<Edge>> conflicts = new HashMap<>();
       boolean isFresh = false;
       String look = LOOK.replace("NONCE", UUID.randomUUID().toString());
       try (Statement statement = lookout.connection.createStatement();
@@ -71,12 +76,16 @@ final class MariaDbWaits {
         while (rows.next()) {
           isFresh |= rows.getInt(1) > 0;
           if (rows.getLong(3) != 0) {
-            edges.add(new Edge(rows.getLong(2), rows.getLong(3), rows.getString(4)));
+            conflicts
+                .computeIfAbsent(rows.getString(5) + " " + rows.getString(6), it -> new HashSet<>())
+                .add(new Edge(rows.getLong(2), rows.getLong(3), rows.getString(4)));
           }
         }
       }
       if (isFresh) {
-        return edges;
+        return conflicts.values().stream()
+            .flatMap(MariaDbWaits::provedIfAlone)
+            .collect(Collectors.toCollection(HashSet::new));
       }
     }
     warned.warn("not all waits for rows are seen: another program reads INNODB_TRX too often");
@@ -84,6 +93,12 @@ final class MariaDbWaits {
     edges.addAll(waitsWithOneSuspect(lookout));
     edges.addAll(guesses(edges, lookout));
     return edges;
+  }
+
+  /** InnoDB gives the number 0 to all transactions that have written nothing. */
+  private static Stream<Edge> provedIfAlone(Set<Edge> candidates) {
+    return candidates.stream()
+        .map(it -> candidates.size() == 1 ? it : Edge.guess(it.waiter(), it.blocker(), it.lock()));
   }
 
   /** Any other wait leads, in the end, to some transaction that has row locks and wants none. */
@@ -157,7 +172,7 @@ final class MariaDbWaits {
 
   /** InnoDB's numbers for the prepared branches that another session still has. */
   static Set<Long> preparedInOtherSessions(Connection lookout) throws SQLException {
-    long own = Long.parseLong(cell(lookout, "SELECT CONNECTION_ID()", 1));
+    long own = Long.parseLong(cell(lookout, "SELECT CONNECTION_ID() LIMIT 1", 1));
     return report(lookout).stream()
         .filter(it -> sessionOf(it) != own && it.group("state").contains("PREPARED"))
         .map(it -> Long.valueOf(it.group("trx")))

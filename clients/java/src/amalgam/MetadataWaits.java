@@ -67,6 +67,7 @@ final class MetadataWaits {
   /** Branches share their locks on tables, so one waits for another only behind a third session. */
   private static Set<Edge> guesses(List<String[]> waiters, Session lookout) throws SQLException {
     Set<Long> suspects = new HashSet<>(lookout.branches().keySet());
+    suspects.addAll(NameTags.sessions(lookout));
     List<Long> waiting = waiters.stream().map(it -> Long.valueOf(it[0])).toList();
     boolean hasThird = !suspects.containsAll(waiting);
     // MariaDB itself breaks a cycle of these waits alone.

@@ -32,7 +32,8 @@ final class PostgresChecks {
   private PostgresChecks() {}
 
   static void vetoUnloggedWrites(Session branch) throws SQLException {
-    vetoAny(branch, UNLOGGED, "it wrote to %s, which a crash would empty. Make that logged");
+    String why = "it wrote to %s, which a crash would empty. Make that logged";
+    vetoAny(branch.value(UNLOGGED), why);
   }
 
   static void vetoTablesOfService(Session branch) throws SQLException {
@@ -41,9 +42,7 @@ final class PostgresChecks {
             + " view, a parent table, a cascading key or a SECURITY DEFINER function. If those"
             + " lead to dynamic SQL or to C, all that their owner may write counts. Use the"
             + " proxy here too, take that right from its role, or choose a weaker level";
-    // The planner takes this query for a long one, and would compile it for seconds.
-    String jit = branch.value("SELECT current_setting('jit'), set_config('jit', 'off', true)");
-    vetoAny(branch, ServiceWrites.SHARED + "; SET LOCAL jit = " + jit, why);
+    vetoAny(ServiceWrites.sharedTable(branch), why);
   }
 
   /**
@@ -63,8 +62,7 @@ final class PostgresChecks {
     }
   }
 
-  private static void vetoAny(Session branch, String query, String why) throws SQLException {
-    String table = branch.value(query);
+  private static void vetoAny(String table, String why) {
     if (table != null) {
       throw AbortedException.of(Reason.VETOED, why.formatted(table), null);
     }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -60,7 +61,10 @@ final class PostgresSession extends Session {
 
   private static final String IDENTITY =
       "SELECT pg_backend_pid(), format('set_config(''role'', %L, false)', current_setting('role')),"
-          + " relnamespace::regnamespace || '.' || relname"
+          + " relnamespace::regnamespace || '.' || relname,"
+          + " format('set_config(''quote_all_identifiers'', %L, true),"
+          + " set_config(''search_path'', %L, true)',"
+          + " current_setting('quote_all_identifiers'), current_setting('search_path'))"
           + " FROM pg_class WHERE oid = 'amalgam_branches'::regclass";
 
   final TurnTaker turns = new TurnTaker(this);
@@ -74,6 +78,11 @@ final class PostgresSession extends Session {
   private volatile Tables tables;
   private long pid;
   private String restore;
+  /** SQL that undoes a branch's changes to how our own queries read and print names. */
+  private String ownNames;
+  /** Never cleared, since the driver keeps statements as it has once cut them. */
+  private volatile boolean mayBeEscaping;
+
   private volatile String xid;
   private volatile boolean locksReads;
   private volatile boolean hasService;
@@ -91,6 +100,7 @@ final class PostgresSession extends Session {
     pid = Long.parseLong(identity[0]);
     ownRole = identity[1];
     receipts = identity[2];
+    ownNames = identity[3];
     restore = value(SETTINGS);
   }
 
@@ -117,34 +127,50 @@ final class PostgresSession extends Session {
     String limit = IDLE_LIMITS.formatted(Long.toString(patience));
     run("SET default_transaction_read_only = on; " + limit + spell(label));
     String keepTurn = locksReads ? turns.take(kin) : "";
-    imported = locksReads ? "" : PostgresText.importOf(first);
+    imported = locksReads ? "" : read(first).snapshot();
     run("BEGIN READ WRITE; " + imported + GUARD + ";" + keepTurn);
     super.start(lease, first, kin);
   }
 
   @Override
   int levelAskedBy(String sql, int otherwise) {
-    return PostgresText.levelAskedBy(sql, otherwise);
+    return Objects.requireNonNullElse(read(sql).level(), otherwise);
+  }
+
+  private PostgresText.Script read(String sql) {
+    return PostgresText.read(sql, isEscaping(sql));
+  }
+
+  /** Whether a backslash in this SQL is now an escape, in any string. */
+  private boolean isEscaping(String sql) {
+    if (sql.indexOf('\\') < 0) {
+      return false;
+    }
+    Boolean isEscaping = Drivers.isEscaping(connection);
+    mayBeEscaping |=
+        !Boolean.FALSE.equals(isEscaping)
+            || sql.toLowerCase(Locale.ROOT).contains("standard_conforming_strings");
+    return Boolean.TRUE.equals(isEscaping);
   }
 
   @Override
   String adaptToBranch(String sql, int isolation) {
-    return PostgresText.adaptToBranch(sql, isolation);
+    return PostgresText.adaptToBranch(sql, isEscaping(sql), isolation);
   }
 
   @Override
   boolean takesNoSnapshot(String sql) {
-    return PostgresText.takesNoSnapshot(sql);
+    return !read(sql).mayTakeSnapshot();
   }
 
   @Override
   boolean mustComeFirst(String sql) {
-    return !PostgresText.importOf(sql).isEmpty();
+    return !read(sql).snapshot().isEmpty();
   }
 
   @Override
   void repeat(String sql, int isolation) throws SQLException {
-    run(PostgresText.withLevel(sql, isolation));
+    run(PostgresText.withLevel(sql, isEscaping(sql), isolation));
   }
 
   @Override
@@ -186,12 +212,27 @@ final class PostgresSession extends Session {
 
   @Override
   void admit(Sql sql) throws SQLException {
-    String snapshot = PostgresText.importOf(sql.text());
+    PostgresText.Script script = read(sql.text());
+    String snapshot = script.snapshot();
     if (!snapshot.isEmpty() && !snapshot.equals(imported)) {
       String why = "a snapshot can be imported only at REPEATABLE READ, and before any query";
       throw new SQLException(why, "25001");
     }
-    String escape = PostgresText.escapeIn(sql.text());
+    vetoEscape(script);
+    // In a batch, a quote that one statement leaves open does not hide the next.
+    boolean isBatch = sql.text().startsWith("\n;");
+    for (String text : isBatch ? sql.text().split("\n;") : new String[] {sql.text()}) {
+      if (isBatch || mayBeEscaping) {
+        vetoEscape(PostgresText.read(text, false));
+      }
+      if (mayBeEscaping) {
+        vetoEscape(PostgresText.read(text, true));
+      }
+    }
+  }
+
+  private static void vetoEscape(PostgresText.Script script) {
+    String escape = script.escape();
     if (escape != null) {
       String why = " is not allowed in a JTA transaction. Name a savepoint, or a cursor";
       throw AbortedException.of(Reason.VETOED, escape + why, null);
@@ -239,9 +280,15 @@ final class PostgresSession extends Session {
   void seal(List<Session> kin, Chores observer) throws SQLException {
     String unguard = "CLOSE amalgam_guard; RESET SESSION AUTHORIZATION; SELECT " + ownRole;
     try {
-      run("SET CONSTRAINTS ALL IMMEDIATE; " + unguard + ";" + PostgresChecks.WAIT_FOR_DISKS);
+      String settings = ", " + ownNames + ";" + PostgresChecks.WAIT_FOR_DISKS;
+      run("SET CONSTRAINTS ALL IMMEDIATE; " + unguard + settings);
       String facts = "SELECT current_setting('synchronous_standby_names'), ";
-      String[] row = rows(facts + PostgresChecks.SERVICE_TABLE).get(0);
+      String level = ", current_setting('transaction_isolation')";
+      String[] row = rows(facts + PostgresChecks.SERVICE_TABLE + level).get(0);
+      // Before PostgreSQL 16, RESET gives any transaction this level.
+      if (row[2].equals("read committed")) {
+        vetoIfWeaker(Connection.TRANSACTION_READ_COMMITTED);
+      }
       hasStandby = !row[0].isEmpty();
       hasService = row[1] != null;
       checkLocks(false);
@@ -336,6 +383,7 @@ final class PostgresSession extends Session {
     for (String[] row : rows(EDGES)) {
       edges.add(new Edge(Long.parseLong(row[0]), Long.parseLong(row[1]), row[2]));
     }
+    edges.addAll(edges.isEmpty() ? Set.of() : RowSharers.edges(this));
     return edges;
   }
 

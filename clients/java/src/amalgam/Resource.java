@@ -286,7 +286,8 @@ public final class Resource {
   void giveWay(String txn) {
     AmalgamTransaction transaction = transactions.get(txn);
     if (transaction != null) {
-      transaction.giveWay("it may be in a deadlock, but " + name + " does not say whom it awaits");
+      String why = "it may be in a deadlock, but " + name + " does not say whom it awaits";
+      transaction.giveWay(why + ". For a metadata lock, MariaDB's performance_schema can tell");
     }
   }
 

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 final class SearchGuard {
   private static final Pattern COMMENT_OR_TEXT =
       Pattern.compile(
-          "(?s)/\\*(?!M?!).*?\\*/|(?:#|--(?=\\s))[^\n]*+|`[^`]*+`"
+          "(?s)/\\*(?!M?!).*?\\*/|(?:#|--(?=[\\s\\p{Cntrl}]))[^\n]*+|`[^`]*+`"
               + "|'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"");
   /** One statement with no branches, and no comment that the server may or may not run. */
   private static final Pattern SIMPLE =
@@ -93,7 +93,9 @@ final class SearchGuard {
     boolean isFragile = streams || COUNTS_ROWS.matcher(sql).find();
     Care care =
         forecast.care() != Care.NONE && isFragile ? Care.LOCK_ALL_UNWATCHED : forecast.care();
-    boolean countsAll = forecast.searches() == sureSearches(bare);
+    // Where its strings and names end then depends on sql_mode.
+    boolean isAmbiguous = sql.contains("\\'") || sql.contains("\\\"") || bare.contains("[");
+    boolean countsAll = forecast.searches() == (isAmbiguous ? 0 : sureSearches(bare));
     // The count would not tell a hidden search from one that can be read.
     boolean locksAll =
         care != Care.NONE && (care != Care.WATCH || forecast.searches() > 0)
@@ -220,6 +222,7 @@ final class SearchGuard {
     String schema = session.value("SELECT DATABASE()");
     List<Table> refused = new ArrayList<>();
     for (Table table : FullText.tables(session)) {
+      session.requireLegible(table);
       boolean isNamed =
           words == null
               || FullText.mentions(words, table.name())

@@ -113,8 +113,10 @@ final class Servers {
     try {
       Connection connection = pool.getConnection();
       // So that it waits for no turn.
-      if (pool.manager.current().leaseAt(pool).session() instanceof PostgresSession) {
-        connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      BranchLease lease = pool.manager.current().leaseAt(pool);
+      if (lease.session() instanceof PostgresSession) {
+        int level = Connection.TRANSACTION_READ_COMMITTED;
+        lease.call(Lease.Effect.NONE, Session.Sql.NONE, () -> lease.changeIsolation(level));
       }
       connection.createStatement().execute("SELECT 1");
       pool.manager.commit();

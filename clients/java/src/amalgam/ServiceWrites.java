@@ -3,7 +3,10 @@ package amalgam;
 import static amalgam.PostgresChecks.SERVICE_TABLE;
 import static amalgam.PostgresChecks.USED;
 
-/** The query for the tables of a branch that an adapter or proxy may write, even indirectly. */
+import java.sql.SQLException;
+import java.util.StringJoiner;
+
+/** Finds the tables of a branch that an adapter or proxy may write, even indirectly. */
 final class ServiceWrites {
   /** The functions that may run with more than their session's rights. Mostly there are few. */
   private static final String PRIVILEGED =
@@ -29,23 +32,24 @@ final class ServiceWrites {
           + "|pg_freespacemap|pg_prewarm|pg_stat_statements|pg_trgm|pg_visibility|pgcrypto"
           + "|pgrowlocks|pgstattuple|postgres_fdw|sslinfo|tablefunc|tcn|tsm_system_rows"
           + "|tsm_system_time|uuid-ossp";
-  /** A function's body, without its comments and quoted text if those are simple to tell. */
-  private static final String CODE =
-      """
-      CASE WHEN prosrc ~ $r$\\\\'|\\$\\w*\\$|/\\*([^*]|\\*+[^*/])*/\\*$r$
-        OR prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql'))
-        THEN prosrc ELSE regexp_replace(prosrc,
-          $r$--[^\\n\\r]*|/\\*([^*]|\\*+[^*/])*\\*+/|'[^']*'|"[^"]*"$r$, ' ', 'g') END
-      """;
+  /** Those of them that may be opaque, each with its source if that is in SQL or PL/pgSQL. */
+  private static final String SUSPECTS =
+      ("WITH RECURSIVE " + PRIVILEGED)
+          + """
+          SELECT oid, (SELECT nullif(prosrc, '') FROM pg_language l
+              WHERE l.oid = prolang AND lanname IN ('sql', 'plpgsql'))
+            FROM pg_proc p WHERE oid = ANY ((TABLE privileged_ids)::oid[]) AND probin IS NULL
+            AND CASE WHEN prosrc = '' THEN to_jsonb(p) ->> 'prosqlbody' ELSE prosrc END ~* ?
+          """;
   /** Code in C and dynamic SQL may write all that the role which they run as may write. */
   private static final String OPAQUE =
       """
       SELECT NULL, CASE WHEN prosecdef THEN proowner END, oid, true, prosecdef,
         'INSERT, UPDATE', 0 FROM pg_proc WHERE oid = ANY ((TABLE privileged_ids)::oid[]) AND CASE
           WHEN probin IS NOT NULL THEN provolatile = 'v' AND probin !~ '(^|/)(%s)$'
-          WHEN prosrc ~* 'execute|spi_' THEN %s ~* '[[:<:]](execute[[:>:]]|spi_)' END
+          ELSE oid = ANY (?::text::oid[]) END
       """
-          .formatted(HARMLESS_LIBRARIES, CODE);
+          .formatted(HARMLESS_LIBRARIES);
   /**
    * The relations and functions that may write, or call, the one named `way`: by a view or rule, a
    * cascading key, a parent table, a trigger, a default, check or policy, or a function's body. A
@@ -131,7 +135,7 @@ final class ServiceWrites {
    * A way leads either to a table that the branch uses, or to opaque code, which then runs as the
    * way's lender. The writers are the service's roles, and the lenders that they can reach.
    */
-  static final String SHARED =
+  private static final String SHARED =
       ("WITH RECURSIVE " + PRIVILEGED)
           + ", way (target, lender, id, is_function, suffices, rights, events) AS ("
           + " SELECT used.oid, NULL, used.oid::oid, false, true, 'INSERT, UPDATE', 26"
@@ -145,4 +149,17 @@ final class ServiceWrites {
           + WRITER_MAY_TAKE_WAY;
 
   private ServiceWrites() {}
+
+  /** One such table, or null. */
+  static String sharedTable(Session branch) throws SQLException {
+    // The planner takes these queries for long ones, and would compile them for seconds.
+    String jit = branch.value("SELECT current_setting('jit'), set_config('jit', 'off', true)");
+    StringJoiner opaque = new StringJoiner(",", "{", "}");
+    for (String[] code : branch.rows(SUSPECTS, PostgresText.dynamicPattern() + "|\\mspi_")) {
+      if (code[1] == null || PostgresText.isOpaque(code[1])) {
+        opaque.add(code[0]);
+      }
+    }
+    return branch.value(SHARED + "; SET LOCAL jit = " + jit, opaque.toString());
+  }
 }

@@ -46,6 +46,10 @@ class Session implements AutoCloseable {
     static final Sql NONE = new Sql("", false, "");
   }
 
+  static final String WEAKER_LEVEL =
+      "a transaction may not choose an isolation level below its pool's, since it could see half of"
+          + " a commit. To accept that, use a pool whose call of dataSource names the weaker level";
+
   static final int CHORE_TIMEOUT_MILLIS = 10_000;
   private static final int VALIDATION_SECONDS = 5;
 
@@ -68,6 +72,8 @@ class Session implements AutoCloseable {
   private final Resource.Handle physical;
   private volatile Integer ownSilence;
   private volatile boolean isIdentified;
+  /** That of its branch. */
+  private volatile int level;
 
   Session(Resource.Handle physical, Connection connection) throws SQLException {
     this.physical = physical;
@@ -97,9 +103,17 @@ class Session implements AutoCloseable {
     if (server.getDatabaseProductVersion().contains("MariaDB")) {
       return new MariaDbSession(physical, connection);
     }
-    return server.getDatabaseProductName().equals("PostgreSQL")
-        ? new PostgresSession(physical, connection)
-        : new Session(physical, connection);
+    if (server.getDatabaseProductName().equals("PostgreSQL")) {
+      return new PostgresSession(physical, connection);
+    }
+    Session session = new Session(physical, connection);
+    // MySQL cannot lift that limit for one SHOW.
+    String isWhole = "SELECT @@sql_select_limit >= 1000000 LIMIT 1";
+    if (session.isMySql() && !"1".equals(session.value(isWhole))) {
+      throw new SQLFeatureNotSupportedException(
+          "sql_select_limit would cut the pool's own queries short. Set it in the transactions");
+    }
+    return session;
   }
 
   /** For background work, which must not wait for ever on a link that was cut. */
@@ -151,12 +165,28 @@ class Session implements AutoCloseable {
 
   final void run(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+      statement.execute(pinned(sql));
+    }
+  }
+
+  /** One of our own statements, in a form whose answer the session's settings do not change. */
+  String pinned(String sql) {
+    return sql;
+  }
+
+  /** Throws if the session's character sets may have garbled this name from MariaDB or MySQL. */
+  final void requireLegible(Object name) throws SQLException {
+    String isUnicode =
+        "SELECT @@character_set_client LIKE 'utf8%'"
+            + " AND IFNULL(@@character_set_results, 'utf8') LIKE 'utf8%'";
+    if (!name.toString().matches("[ -~&&[^?]]*") && !"1".equals(value(isUnicode))) {
+      throw new SQLFeatureNotSupportedException(
+          "the pool cannot spell " + name + " in this session's character set. Use utf8mb4");
     }
   }
 
   final List<String[]> rows(String sql, Object... values) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    try (PreparedStatement statement = connection.prepareStatement(pinned(sql))) {
       for (int i = 0; i < values.length; i++) {
         statement.setObject(i + 1, values[i]);
       }
@@ -285,6 +315,7 @@ class Session implements AutoCloseable {
    * @param kin sessions whose branches cannot end while this one waits
    */
   void start(BranchLease lease, String first, List<Session> kin) throws SQLException, XAException {
+    level = lease.isolation();
     connection.setAutoCommit(false);
     xa.start(lease.id, XAResource.TMNOFLAGS);
   }
@@ -334,7 +365,25 @@ class Session implements AutoCloseable {
   }
 
   /** Does all that the prepare would otherwise wait for. */
-  void seal(List<Session> kin, Chores observer) throws SQLException {}
+  void seal(List<Session> kin, Chores observer) throws SQLException {
+    // In some databases, such as SQL Server, SQL can change the level of a running transaction.
+    if (!isFamiliar) {
+      vetoIfWeaker(connection.getTransactionIsolation());
+    }
+  }
+
+  /** Throws the abort if its branch has come down to this level since it started. */
+  final void vetoIfWeaker(int present) {
+    if (isWeaker(present, level)) {
+      throw AbortedException.of(Reason.VETOED, WEAKER_LEVEL, null);
+    }
+  }
+
+  /** A driver's own levels, such as SNAPSHOT, have higher numbers than JDBC's. */
+  static boolean isWeaker(int level, int than) {
+    int strongest = Connection.TRANSACTION_SERIALIZABLE;
+    return level != than && level != strongest && (level < than || level > strongest);
+  }
 
   /** An unknown database may take the prepare of a failed branch for a rollback. */
   void checkPrepared(BranchId id) throws SQLException, XAException {
@@ -391,6 +440,11 @@ class Session implements AutoCloseable {
 
   /** The sessions that are in a pooled branch of this database, by their numbers. */
   Map<Long, Label> branches() throws SQLException {
+    return Map.of();
+  }
+
+  /** Those of these sessions that are in a pooled branch whose receipt is in another database. */
+  Map<Long, Label> foreignBranches(Set<Long> sessions) throws SQLException {
     return Map.of();
   }
 

@@ -18,7 +18,7 @@ final class Turn {
     final String receipts;
     /** The place of its receipt there, once it has one. */
     volatile String ctid;
-    /** The tables of which it may miss a commit, unknown to PostgreSQL. */
+    /** The oids of the tables of which it may miss a commit, unknown to PostgreSQL. */
     final Set<String> outdated = ConcurrentHashMap.newKeySet();
     /** Whether another transaction of the turn has gone on to commit. */
     volatile boolean isOvertaken;
@@ -51,6 +51,10 @@ final class Turn {
     List<Member> rivals = rivalsOf(member);
     rivals.forEach(rival -> rival.isOvertaken = true);
     return rivals;
+  }
+
+  synchronized boolean hasRivals(Member member) {
+    return !rivalsOf(member).isEmpty();
   }
 
   synchronized void leave(Member member) {

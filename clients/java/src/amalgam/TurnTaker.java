@@ -21,12 +21,21 @@ final class TurnTaker {
   private static final String HAS_TURN =
       "SELECT 1" + PostgresSession.OUR_LOCKS + " AND pid = ? AND classid = " + KEY;
   private static final String TABLES =
-      "SELECT relnamespace::regnamespace || '.' || relname FROM pg_class"
+      "SELECT oid FROM pg_class"
           + " WHERE relkind IN ('r', 'p', 'm')"
           + " AND (relnamespace <> 'pg_catalog'::regnamespace OR relname = 'pg_largeobject')"
           + " AND relname <> 'amalgam_branches'"
           + (" AND oid IN (SELECT relation" + PostgresSession.LOCKS + " AND pid = ? AND mode ~ ?)");
-  private static final String LARGE_OBJECTS = "pg_catalog.pg_largeobject";
+  /** The oid of pg_largeobject. */
+  private static final String LARGE_OBJECTS = "2613";
+  /** Stands for all functions and enums, of which no lock shows a use. */
+  private static final String CODE = "code";
+  /** What a branch has changed in ways that others see at once, whatever their snapshot. */
+  private static final String REDEFINED =
+      ("SELECT it FROM (SELECT inhparent::text it, xmin FROM pg_inherits UNION ALL SELECT '" + CODE)
+          + ("', xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT '" + CODE)
+          + "', xmin FROM pg_enum) changes WHERE age(xmin) BETWEEN -1000000 AND 0";
+
   private static final String WRITTEN = "Exclusive";
   /** An UPDATE reads too. */
   private static final String USED = "";
@@ -66,9 +75,15 @@ final class TurnTaker {
       String lock = joinKin(kin) ? "_shared" + GUESTS : await("_shared" + TURN);
       session.run(passOn(lock));
     }
+    Set<String> redefined = new HashSet<>();
+    if (member != null && member.turn().hasRivals(member)) {
+      session.rows(REDEFINED).forEach(row -> redefined.add(row[0]));
+      written.addAll(redefined);
+    }
     if (!written.isEmpty() && member != null) {
       for (Turn.Member rival : member.turn().publish(member, written)) {
         overtake(rival, written);
+        rival.outdated.addAll(redefined);
       }
     }
     checkReads(observer);
@@ -110,8 +125,9 @@ final class TurnTaker {
         throw error;
       }
     }
-    if (!own.outdated.isEmpty()
-        && observer.run(other -> tables(other, USED)).removeAll(own.outdated)) {
+    if (own.outdated.contains(CODE)
+        || !own.outdated.isEmpty()
+            && observer.run(other -> tables(other, USED)).removeAll(own.outdated)) {
       throw staleRead(null);
     }
   }

@@ -34,8 +34,16 @@ final class Waits {
     if (!calls.isEmpty()) {
       branches.putAll(lookout.branches());
       Set<Edge> seen = lookout.edges(pool.resource);
+      Set<Long> strangers = seen.stream().map(Edge::blocker).collect(Collectors.toSet());
+      strangers.removeAll(branches.keySet());
+      Map<Long, Label> foreign = lookout.foreignBranches(strangers);
+      if (!foreign.isEmpty()) {
+        seen = lookout.edges(pool.resource);
+        foreign.entrySet().retainAll(lookout.foreignBranches(foreign.keySet()).entrySet());
+      }
       edges.putAll(seen.stream().collect(Collectors.groupingBy(Edge::waiter)));
       branches.entrySet().retainAll(lookout.branches().entrySet());
+      branches.putAll(foreign);
       calls.retainAll(calls(lookout));
     }
     String own = pool.manager.cluster;
@@ -63,12 +71,21 @@ final class Waits {
     return waits;
   }
 
+  /** A way that has one guess in it is a guess. */
   private void add(Call call, Edge edge, List<String> waits) {
-    AmalgamTransaction waiter = call.transaction();
-    if (edge.isGuess() && !call.lease().gate.hasRunFor(GUESS_MILLIS)) {
-      return;
+    Set<Label> proved = edge.isGuess() ? Set.of() : branchesBehind(edge);
+    add(call, edge, proved, waits);
+    if (call.lease().gate.hasRunFor(GUESS_MILLIS)) {
+      Edge guess = edge.isGuess() ? edge : Edge.guess(edge.waiter(), edge.blocker(), edge.lock());
+      Set<Label> suspects = branchesBehind(guess);
+      suspects.removeAll(proved);
+      add(call, guess, suspects, waits);
     }
-    for (Label blocker : branchesBehind(edge)) {
+  }
+
+  private void add(Call call, Edge edge, Set<Label> blockers, List<String> waits) {
+    AmalgamTransaction waiter = call.transaction();
+    for (Label blocker : blockers) {
       AmalgamTransaction holder = pool.manager.find(blocker.txn());
       Activity suspender = holder == null ? null : holder.suspender();
       if (blocker.txn().equals(waiter.key()) && edge.isGuess()) {
