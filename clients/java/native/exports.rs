@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam::{Abort, Error, Host, Once, TxnId, snapshot::StoreName};
+use amalgam::{Abort, Error, Host, Once, snapshot::StoreName};
 use futures::FutureExt;
 use jni::{
     JNIEnv,
