@@ -248,3 +248,14 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Benchmarks on the way to 0.4.0](benchmarks-before-0.4.0.md) | How fast were the builds after 0.3.0? | The figures that the manual had then |
 | [The benchmarks of 0.4.0](benchmarks-of-0.4.0.md) | How does the release compare with earlier ones, and with PostgreSQL? | A little cheaper than 0.3.0. Ahead of PostgreSQL with standbys, and behind one without |
 | [The peer](peer.md) | Is our PostgreSQL a fair rival? | We settled each doubt in its favour |
+
+## The bug round after 0.4.0
+| entry | question | answer |
+| --- | --- | --- |
+| [The review of 0.4.0](review-of-0.4.0.md) | What did independent checks find in the release? | 104 reproducers from six habits, and a jam that shows on 56 machines |
+| [One reader of SQL](one-reader-of-sql.md) | Who reads a statement's text? | One lexer, for the adapter and for Java |
+| [True endings](true-endings.md) | When has a joined call succeeded? | Only if its callee says so |
+| [One source for a host's config](one-source-for-a-hosts-config.md) | How do rights outlive a restore? | One function gives the config, and drops no restriction |
+| [One rule for lost copies](one-rule-for-lost-copies.md) | When may a copy of a service open? | If nothing can have lost a later one, or on the operator's word |
+| [The limits of security](security-limits-weighed.md) | Which stated limits are holes? | A verdict on each |
+| Changed tests, of [stores](changed-tests-stores.md), [joins](changed-tests-joins.md), [PostgreSQL](changed-tests-postgres.md) and [the operator's tools](changed-tests-operator.md) | Is each as strict as before? | Each change, with its reason |

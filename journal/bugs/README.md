@@ -11,12 +11,12 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [No backup can be taken while a running host is out of reach, or an added host's guardian is down](backup-needs-every-running-host.md) | open |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
-|  | [Calls that are made in turn are vetoed as parallel if a third is outstanding meanwhile](calls-in-turn-beside-a-slow-one-are-vetoed.md) | open |
 |  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A fleet of hundreds can jam under full load when many hosts fail or starve at once](deaths-still-swamp-a-wide-fleet.md) | open |
 |  | [An asyncio owner that reads `tx.id` before its first reply can fail with no fault, beside a large call](early-id-fails-beside-large-calls.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
+|  | [Threads that share a gateway's handle lose an update if each reads by one call and writes by another](gateway-threads-lose-an-update.md) | open |
 |  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | open |
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
 |  | [A cycle goes unseen while one of its servers is held back for the disks](held-back-server-reports-no-waits.md) | open |
@@ -31,7 +31,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java cycle lasts until a deadline if it passes through a resource that is registered unchecked](java-waits-outside-the-pools-are-not-seen.md) | open |
 |  | [A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when MariaDB does not say who holds its lock or after a plain `suspend`](java-waits-that-mariadb-hides.md) | open |
 |  | [One transaction's large redo delays the other decisions of its host](large-redo-delays-other-decisions.md) | open |
-|  | [A call that starts beside a running one is vetoed for a key that an earlier, finished call has used](late-joining-call-clashes-with-an-earlier-one.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
 |  | [With round trips of 2 to 10 ms, the defaults have a p99 of over a second at the standard load](long-round-trips-jam-the-defaults.md) | open |
@@ -39,7 +38,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [When hundreds of hot keys are past their limit, transactions on cool keys wait too](many-hot-keys-hold-up-cool-ones.md) | open |
-|  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | open |
 |  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | open |
@@ -53,6 +51,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`](postgres-orm-read-after-commit-is-refused.md) | open |
 |  | [A PostgreSQL aggregate or join can count a row that a session which bypasses the adapter adds and removes while that statement runs](postgres-outside-row-comes-and-goes.md) | open |
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
+|  | [A deadlock through a PostgreSQL row's second sharer can be missed if the writer names no key, and shares that row too](postgres-sharer-of-one-of-several-rows.md) | open |
 |  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
 |  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | open |
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
@@ -61,10 +60,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A rolled-back reader can still hear `committed` and then `failure`, if its group also loses power within a second, or it is a plan](readers-mark-is-lost.md) | open |
 |  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | open |
 |  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | open |
-|  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | open |
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
 |  | [Three logs of a group whose files are restored from backups lose a commit unnoticed, if their machines have rebooted](restored-files-go-unnoticed.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
+|  | [A worker that gets a handler's write past the standard queues can apply it after the abort](shared-helper-writes-after-an-abort.md) | open |
 |  | [On a busy machine, plans with very short deadlines can end as `unknown` or `failure`, and not as `timeout`](short-plans-end-as-unknown.md) | open |
 |  | [A host with a slow link holds its owners back if no other host calls it](slow-link-needs-callers.md) | open |
 |  | [Nothing holds back the callers of a server that is slow because of its own queue](slow-server-gets-a-long-queue.md) | open |
@@ -98,12 +97,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Through the PostgreSQL proxy, an undeclared setting of hidden SQL ends with its transaction if you have said that all are declared](postgres-hidden-setting-is-not-declared.md) | bound |
 |  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | bound |
 |  | [Reads that you choose to leave unlocked, in PostgreSQL or Java, can see half of a transaction](postgres-unlocked-read-sees-half-a-commit.md) | bound |
-|  | [A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort](shared-helper-writes-after-an-abort.md) | bound |
 | S4 | [A host that has missed several removals believes the removed keys](stale-host-believes-removed-keys.md) | bound |
 | G5 | [Three bad disks of four can lose a commit unnoticed](three-bad-disks-across-reboots.md) | bound |
-|  | [A sound log counts as lost if you put it back after starting the daemon on an old copy](true-log-after-a-backup.md) | bound |
 | S5 | [A server that lied about its own callers could keep their cycle at other servers standing](a-called-server-can-shield-a-cycle.md) | fixed |
 |  | [A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice.](abandoned-body-commits-twice.md) | fixed |
+|  | [A plan that its owner has abandoned commits after its timeout](abandoned-plan-commits-after-its-timeout.md) | fixed |
 |  | [`retire` after an interrupted restore left the name dead](abandoned-restore-blocks-its-name.md) | fixed |
 |  | [One transaction's timeout cancels a shielded task that a Python server's handlers share](abort-cancels-another-transactions-task.md) | fixed |
 |  | [`Door::join` tells the owner that its transaction is aborted when the door is not open, yet the transaction can still commit.](abort-from-a-closed-door-commits.md) | fixed |
@@ -122,6 +120,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An added host that had run without opening never opened after a second `fleet add`](added-again-after-a-short-run-never-opens.md) | fixed |
 |  | [An added host that loses its disk before it has first opened needs the last resort](added-host-has-one-copy.md) | fixed |
 |  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](added-host-opened-on-a-word.md) | fixed |
+|  | [After all hosts were restored in place, a host that was added again repeated its ids](added-host-repeats-ids-after-a-restore-in-place.md) | fixed |
 |  | [No backup could be taken between `fleet add` and the first start](added-host-stops-all-backups.md) | fixed |
 |  | [`amalgam store` is vetoed by a store whose list of callers lacks the admin](admin-cannot-read-a-store-that-lists-its-callers.md) | fixed |
 |  | [`amalgam store` refused an admin who was not also a client](admin-cannot-read-a-store.md) | fixed |
@@ -129,8 +128,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`fleet show` said that all was well while outcomes piled up](all-is-well-beside-an-unsettled-host.md) | fixed |
 |  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](any-fault-excused-any-failure.md) | fixed |
 |  | [Any server could keep a stopped PostgreSQL service from starting](any-server-could-mark-a-log.md) | fixed |
+|  | [With early locks, a write after a vetoed append does nothing, and can crash the store](append-after-a-vetoed-one-is-dropped.md) | fixed |
 |  | [The audit excused whole runs from two of its rules](audit-excused-whole-runs.md) | fixed |
 |  | [The audit called a timeout of the votes a missed deadline](audit-forgot-the-votes-time.md) | fixed |
+|  | [A flow overwrites what its own call has changed in the background](background-call-is-overwritten.md) | fixed |
 |  | [A FastAPI background task keeps its aborted transaction's locks for as long as it runs](background-task-holds-an-aborts-locks.md) | fixed |
 |  | [The backlog of a jam filled the network again, just as the slow start ended](backlog-fills-the-network-again.md) | fixed |
 |  | [While most hosts are down, `backup` believes a removal that a restore has undone, and its cut restores without that host](backup-believes-an-undone-removal.md) | fixed |
@@ -146,14 +147,18 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A blocking Python owner loses the update of a pool's job that runs beside it](blocking-owner-loses-its-jobs-update.md) | fixed |
 |  | [A blocking `tx.request` outlasts its deadline](blocking-request-outlasts-its-deadline.md) | fixed |
 |  | [With three replicas, a branch that gave way to a snapshot was dropped in silence, or mixed into the other](branch-dropped-for-a-snapshot.md) | fixed |
+|  | [A Rust server takes quadratic time when thousands of its handlers go on at once](burst-of-handlers-is-quadratic.md) | fixed |
 |  | [A busy gateway says that a sound request was wrong](busy-gateway-calls-a-good-request-wrong.md) | fixed |
+|  | [One EAGAIN from io_uring stopped the daemon with "the disk failed"](busy-ring-passes-for-a-failed-disk.md) | fixed |
 | W12 | [A cached success was passed on as the handler's, and the stale read committed](cached-response.md) | fixed |
 |  | [A Python handler's `loop.call_later` outlives its abort, and overwrites a later commit](call-later-writes-after-its-abort.md) | fixed |
 |  | [While a fleet is half upgraded, a call that comes back to its own server is taken for a parallel one, and vetoed](callback-through-an-old-host-is-vetoed.md) | fixed |
 |  | [An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed](callee-without-middleware-keeps-its-work.md) | fixed |
 |  | [An HTTP service without the middleware that works and then answers 500 does that work on every retry](callee-without-middleware-repeats-its-work.md) | fixed |
 |  | [A callee that does not join does its work for the handshake, and keeps it](callee-works-for-the-handshake.md) | fixed |
+|  | [Calls that are made in turn are vetoed as parallel if a third is outstanding meanwhile](calls-in-turn-beside-a-slow-one-are-vetoed.md) | fixed |
 |  | [Parallel calls of one transaction that pass a daemon of 0.2.0 can each read what the other then writes](calls-through-an-old-daemon-are-not-ordered.md) | fixed |
+|  | [A call that is cancelled while it waits for its turn is never made, and the rest commits](cancelled-call-vanishes-in-a-retry.md) | fixed |
 |  | [A veto is reported as `failure` if a confirmation is under way](cancelled-confirmation-hid-a-veto.md) | fixed |
 |  | [If middleware outside `Join` cancels a request, its `def` endpoint outlives the abort, and overwrites a later commit](cancelled-def-endpoint-writes-after-its-abort.md) | fixed |
 |  | [On Python 3.14, a transaction commits without a rejected call behind a cancelled `shield`](cancelled-shield-hides-a-rejection.md) | fixed |
@@ -178,9 +183,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A client replaces the saved result of another's idempotency key](client-erases-anothers-saved-result.md) | fixed |
 |  | [A client could write lines of its own into the daemon's log](client-forges-lines-for-the-operator.md) | fixed |
 |  | [Any client can read and delete a store's events](client-reads-and-deletes-events.md) | fixed |
+|  | [A store's clients can choose keys that make its lock table slow](clients-can-choose-keys-that-collide.md) | fixed |
 |  | [A transaction from a host whose clock was ahead was turned away from an empty queue](clock-ahead-turned-away-from-an-empty-queue.md) | fixed |
 |  | [A host whose calendar began again in 1970 refused every peer](clock-in-1970-refused-all-peers.md) | fixed |
 |  | [A jump of the store's clock lets an idempotent request run twice](clock-jump-repeats-an-order.md) | fixed |
+|  | [After a step of its clock, the relay deletes events that NATS has not synced](clock-step-makes-the-relay-lose-events.md) | fixed |
 |  | [A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost](clone-with-the-same-machine-id.md) | fixed |
 |  | [A collector's password was written to the log, and was not sent to the collector](collector-password-is-logged-and-not-sent.md) | fixed |
 |  | [Commands panicked when their reader had gone](commands-panic-on-a-closed-pipe.md) | fixed |
@@ -257,6 +264,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start.](drill-takes-a-promoted-live-database.md) | fixed |
 |  | [A stalled removal that another command has declared dropped still takes effect, and a named service vanishes with its data](dropped-removal-still-takes-effect.md) | fixed |
 |  | [A `retire` that only counted made backups forget a database](dry-retire-hides-a-missing-restore-point.md) | fixed |
+|  | [Each end of a plan costs a store work for all its waiters](each-end-of-a-plan-wakes-all-waiters.md) | fixed |
 |  | [In a PostgreSQL database with some hundreds of triggers, each statement that is unlocked or not keyed takes over a second, so ordinary transactions time out.](each-scan-takes-a-second-in-a-large-schema.md) | fixed |
 |  | [A cut of the previous release cannot be restored if one config has a limit of 0, although `backup verify` calls it intact](earlier-cut-with-a-zero-limit-cannot-be-restored.md) | fixed |
 |  | [An asyncio owner that read its id as it began failed beside another's large call](early-id-fails-beside-a-large-call.md) | fixed |
@@ -300,6 +308,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With five replicas the alerts came one failure too late](five-replicas-lose-their-majority-unalerted.md) | fixed |
 |  | [A flow may change a row that another has read, by an unlocked function or by giving it another key](flows-miss-two-kinds-of-postgres-write.md) | fixed |
 |  | [A Python client that follows a handler's redirect makes `transact` retry until its patience ends](followed-redirect-is-retried.md) | fixed |
+|  | [`force_retry` does not make a snapshot's work run again](forced-retry-misses-a-snapshot.md) | fixed |
 | L3 | [Another cluster's `cluster.changes` on one host erased every replica of a log](foreign-changes.md) | fixed |
 | L4 | [Another cluster's segments on one host overwrote the three sound replicas](foreign-segments.md) | fixed |
 | L1 | [Stored values that looked like frame headers made sound logs count as damaged](forged-headers.md) | fixed |
@@ -337,11 +346,13 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The gateway changed its answer to a repeated commit, and its example clients changed values](gateway-changed-its-answer.md) | fixed |
 |  | [After a rollback, the gateway gave wrong outcomes to clients on other machines](gateway-client-outlives-a-rollback.md) | fixed |
 |  | [The gateway commits although its client has not read a call's rejection](gateway-commits-past-an-uncounted-rejection.md) | fixed |
+|  | [A gateway exits if it starts, or takes over, while its daemon is away](gateway-exits-while-its-daemon-restarts.md) | fixed |
 |  | [A request that is sent to the gateway again runs twice, and commits](gateway-runs-a-repeated-request-twice.md) | fixed |
 |  | [After a restart, the gateway calls a reader aborted that it had called committed](gateway-takes-back-a-commit.md) | fixed |
 |  | [The gateway takes equal calls in turn for a repeat, if others run beside them](gateway-takes-sequential-calls-for-a-repeat.md) | fixed |
 |  | [Records that the last resort had given up could pass for new ones](given-up-records-came-back.md) | fixed |
 |  | [A replacement that guarded nobody crashed as it gave up its own replica](giving-up-the-only-replica-crashed.md) | fixed |
+|  | [The Go example's client stores the base64 of bytes that are nested in a request](go-client-garbles-a-batch.md) | fixed |
 |  | [After `rotate --authority` has spared a host that was down, each host that goes back to the previous release shuts that host out](going-back-shuts-out-a-spared-host.md) | fixed |
 | W15 | [A good token got 403 when its server was at a limit](good-token-forbidden.md) | fixed |
 |  | [In a gridlock beside hosts that were 400 ms slower than the rest, a cycle could stand for 3 s](gridlock-beside-slow-hosts.md) | fixed |
@@ -384,6 +395,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If `/var/lib/amalgam` is a link, `amalgam-install-host` overwrites the log that is there](install-host-overwrites-a-linked-log.md) | fixed |
 |  | [`amalgam-install-host` and `amalgam-container install` exit with 0 but leave a host that cannot start, if its config is valid but spelled another way](install-scripts-break-configs-that-a-daemon-takes.md) | fixed |
 | L15 | [`amalgam-install-host` moved the log of a daemon that was running](install-under-a-running-daemon.md) | fixed |
+|  | [Every user of a machine could read the installed config, with its collector's password](installed-config-is-open-to-all.md) | fixed |
 |  | [`amalgam-install-host` left a dangling link in the place of the log](installed-log-dangled.md) | fixed |
 |  | [A cut from a read-only directory had no configs](intact-cut-cannot-be-restored.md) | fixed |
 | H15 | [Commands that were interrupted left wrong advice, or could not be run again](interrupted-commands.md) | fixed |
@@ -477,6 +489,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java transaction's status stays active after its abort](java-status-stays-active-after-the-deadline.md) | fixed |
 |  | [A cycle through a Java query with a fetch size lasts until a deadline](java-streamed-read-hides-a-cycle.md) | fixed |
 |  | [A Java transaction that needs a server's lock from the one that it has suspended waits until a deadline, unless Spring suspended that and the program has an XA resource](java-suspension-is-not-reported.md) | fixed |
+|  | [Java threads that share a transaction's connection lose an update](java-threads-lose-an-update.md) | fixed |
 |  | [A Java transaction that nobody ends is never freed](java-transaction-never-ended.md) | fixed |
 |  | [A Java transaction waits for its own turn in PostgreSQL, or shares that of one which another thread has resumed](java-turn-is-shared-wrongly.md) | fixed |
 |  | [A Java rollback in the middle of a `COPY` hangs for ever](java-unfinished-copy-hangs-the-rollback.md) | fixed |
@@ -497,11 +510,13 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The simulator's judge did not see fences that go through a relay](judge-missed-relayed-fences.md) | fixed |
 |  | [The simulator said that a nearly full disk keeps too much](judge-undercounts-long-numbers.md) | fixed |
 | L5 | [The files of a damaged log were deleted while they were the last copy](kept-files-deleted.md) | fixed |
+|  | [Python fails with "too many values to unpack" if an idempotency key's store is a service's name](key-store-takes-no-service-name.md) | fixed |
 |  | [After a relay is killed, its slow delivery runs on, and lands after later events.](killed-relays-delivery-lands-after-later-events.md) | fixed |
 | H9 | [Nothing kept a knot from growing until its cycles outlasted 3 s](knots-have-no-limit.md) | fixed |
 | H9 | [A deadlock of tens of thousands of waits could be broken late, above all on hosts with only part of a core](knots-on-starved-hosts.md) | fixed |
 |  | [Guardians called a lost commit aborted although its birth host had found the loss](known-loss-is-called-aborted-behind-a-cut.md) | fixed |
 |  | [A restored founder still hid a lost disk if the only replica that knew of it rebooted](laggard-forgot-the-founders-run.md) | fixed |
+|  | [A store answers nobody while it commits or aborts a large transaction](large-commit-freezes-its-store.md) | fixed |
 | H9 | [Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits](large-knots.md) | fixed |
 |  | [A Java transaction sees half of a commit, and commits, if that commit changed only a large object in PostgreSQL](large-object-write-takes-no-turn.md) | fixed |
 |  | [Large replies on a slow link aborted as `failure`, with no fault](large-replies-fail-on-a-slow-link.md) | fixed |
@@ -527,6 +542,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H16 | [An owner with no tries to spare was turned away from a busy lock after one short stall](last-tries-turned-away.md) | fixed |
 |  | [`lastval()` still stores the wrong number through the proxy if a function drew the right one.](lastval-after-a-function-is-wrong.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](late-checks-counted-for-nothing.md) | fixed |
+|  | [A call that starts beside a running one is vetoed for a key that an earlier, finished call has used](late-joining-call-clashes-with-an-earlier-one.md) | fixed |
 |  | [In a rare race with no fault, a veto is reported as `failure`, and so retried](late-prepare-hides-a-veto.md) | fixed |
 |  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](late-replacement-in-a-reopened-group.md) | fixed |
 |  | [A daemon spun for ever on an old retry in a lock's line whose deadline had passed](late-retry-in-line-hangs-its-daemon.md) | fixed |
@@ -536,6 +552,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H12 | [A bulk transfer on a slow link made cycles late](letters-behind-bulk.md) | fixed |
 | S5 | [Hostile servers of several users could delay the breaking of a deadlock among their own callers](liars-of-many-users-can-shield-a-cycle.md) | fixed |
 |  | [A limit of 0 was accepted, and stopped all work](limit-of-zero-stops-the-host.md) | fixed |
+|  | [Links took a daemon's last open files, and it exited with "the disk failed"](links-use-up-the-logs-descriptors.md) | fixed |
 |  | [A service's list could lose the host with its data](list-loses-its-serving-host.md) | fixed |
 |  | [`service list` showed a host without a majority as serving](list-shows-a-closed-host-as-serving.md) | fixed |
 |  | [The PostgreSQL proxy vetoes a joined request that says `SET LOCAL`, if a function that it calls could have made that setting for the session.](local-setting-fails-a-joined-commit.md) | fixed |
@@ -552,6 +569,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that was restored from an old copy missed its loss after 16 restarts](loss-is-forgotten-after-16-restarts.md) | fixed |
 |  | [A request commits twice if its response is lost or given up after the head](lost-body-commits-twice.md) | fixed |
 |  | [After a restore, a rescue or the last resort, `outcome` called lost commits aborted](lost-commit-is-called-aborted.md) | fixed |
+|  | [A log that lost its end, its mirror's end and its last spare passed for sound](lost-end-without-the-last-spare.md) | fixed |
 | L6 | [A lost last page took many commits with it in silence, even after a clean stop](lost-last-page.md) | fixed |
 |  | [A healthy peer was taken for down, because a ping that its link had lost was not repeated](lost-ping-was-not-repeated-in-a-lull.md) | fixed |
 |  | [A service that waited for consent opened empty in a restored or rescued cluster](lost-service-opens-empty-after-a-restore.md) | fixed |
@@ -578,6 +596,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host with a DNS name did not listen on IPv6 where `bindv6only` was set](named-hosts-are-deaf-on-ipv6.md) | fixed |
 |  | [A named service that was gone for good failed `status` for ever, and the advised command was refused](named-service-cannot-be-retired.md) | fixed |
 |  | [The relay deletes events that a work queue on another NATS server has lost](nats-cluster-loses-events.md) | fixed |
+|  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | fixed |
 |  | [A service that had outgrown its disk refused all writes, and did not fail over](nearly-full-disk-never-fails-over.md) | fixed |
 |  | [In a half upgraded fleet, a store's call back to itself through a host of 0.2.0 waits a second, and is vetoed](nested-call-through-an-old-host-is-vetoed.md) | fixed |
 |  | [A psycopg client that leaves a nested block with `raise Rollback` loses its whole transaction through the proxy, and gets no error.](nested-rollback-still-loses-the-commit.md) | fixed |
@@ -603,6 +622,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | G5 | [Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts](old-disks-that-lack-a-run.md) | fixed |
 |  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | fixed |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |
+|  | [Once the daemons were upgraded, a proxy of 0.3.0 refused a service's own writes for good](old-proxy-refuses-writes-after-an-upgrade.md) | fixed |
 |  | [A store of 0.3.0 lets a newer owner overwrite what its own task has just changed](old-store-misses-an-owner-beside-its-task.md) | fixed |
 | H16 | [On a busy host, a transaction could wait over 5 s to begin while newer ones passed it](old-waiters-begin-last.md) | fixed |
 |  | [During an upgrade, an owner of the earlier release misreads an idempotent request's result](older-owner-misreads-a-saved-result.md) | fixed |
@@ -610,9 +630,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If a transaction aborted before a request's response, the PostgreSQL proxy refused that process's unmarked writes: for 10 s, or until it ended](one-abort-refuses-a-programs-other-writes.md) | fixed |
 |  | [After one joined request aborts, the proxy refuses unrelated writes on that pooled connection until `--timeout` has passed or it joins again.](one-abort-stops-plain-writes-for-a-minute.md) | fixed |
 |  | [Word that one damaged record was needless let the cleaner erase the last copy of another](one-answer-wrote-off-every-hole.md) | fixed |
+|  | [A few bad bodies take the gateway hundreds of megabytes, and nothing bounds all bodies together](one-body-holds-up-the-gateway.md) | fixed |
 |  | [One client whose work waited for locks could have its host refuse the work of others](one-client-throttles-its-host.md) | fixed |
 |  | [One client could use up a service's calls, and so abort all of its other callers](one-client-uses-up-a-services-calls.md) | fixed |
 |  | [One client's waits had every other waiter on a host aborted](one-clients-waits-abort-all-waiters.md) | fixed |
+|  | [One large commit beside many snapshots takes gigabytes and seconds](one-commit-under-snapshots-swells-a-store.md) | fixed |
 |  | [No backup could be taken while one host's log had a full disk](one-full-disk-stops-all-backups.md) | fixed |
 |  | [One handler that could not be validated kept everybody from committing on its host](one-handler-holds-up-its-host.md) | fixed |
 |  | [While one host's disk hangs, no backup of the cluster can be taken](one-hung-disk-stops-all-backups.md) | fixed |
@@ -636,9 +658,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Middleware outside `Join` turns a rejection into a success, and half of a transaction commits](outer-middleware-changes-a-calls-ending.md) | fixed |
 | H21 | [A log that was mostly garbage was read whole before its host voted](overgrown-log-delays-a-vote.md) | fixed |
 |  | [A call that appends to a key between its read and its `put` can overwrite a parallel call's update](own-append-hides-an-outdated-read.md) | fixed |
+|  | [A two-phase server with locks of its own loses an update between a transaction's parallel calls](own-locks-lose-a-parallel-update.md) | fixed |
 |  | [A config with its own `metrics` address failed its pod's probes](own-metrics-port-fails-the-probes.md) | fixed |
 |  | [After a move, a daemon that restarted took its own earlier run for another copy](own-origin-lost-in-a-move.md) | fixed |
 |  | [A Python task that opens a transaction of its own loses a parallel update in the one that started it](own-transaction-hides-a-lost-update.md) | fixed |
+|  | [Two Python threads lose an update if a worker makes their calls](own-worker-thread-loses-an-update.md) | fixed |
 |  | [A Python owner beside its own task, and greenlets, are vetoed even under `transact`](owner-and-child-are-vetoed-for-good.md) | fixed |
 |  | [After a VM rollback and a power loss, an owner can be told that its calls committed when others did](owner-is-told-of-another-historys-calls.md) | fixed |
 |  | [A handler's pool job could outlive its abort if an owner began later in the same Python process](owners-hook-hides-a-handlers-job.md) | fixed |
@@ -653,6 +677,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Parallel handlers lose an update one hop away if the store's setter looks at the key before it writes](parallel-handlers-lose-an-update-if-the-setter-looks-first.md) | fixed |
 |  | [A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date.](parallel-insert-by-a-date-is-overwritten.md) | fixed |
 |  | [Parallel calls that each insert an order with its lines through SQLAlchemy, and then update their own order, are vetoed although they share no row.](parallel-orders-on-their-own-rows-are-vetoed.md) | fixed |
+|  | [A Java snapshot that reads through a future does not add the store that it lacks](parallel-report-never-adds-a-store.md) | fixed |
 |  | [Parallel tasks of one transaction can lose an update if each reads by one call and writes by another](parallel-tasks-race-between-their-calls.md) | fixed |
 |  | [Parallel calls of one transaction lose an update in PostgreSQL if a trigger makes it in another row of its own table.](parallel-triggers-update-is-lost.md) | fixed |
 |  | [A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch.](parallel-update-before-a-fetch-is-lost.md) | fixed |
@@ -668,6 +693,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A sweep whose host had been paused aborted transactions as overload for waits that might be long gone](paused-sweep-turned-stale-waiters-away.md) | fixed |
 |  | [With `carry` and no digest, an owner can commit with the response of a run that a VM rollback has undone](plain-carry-misses-a-rollback.md) | fixed |
 |  | [A store with plain two-phase commit was refused standbys](plain-store-is-refused-standbys.md) | fixed |
+|  | [A plan that has all its replies stays undecided for longer than 5 s](plan-stays-undecided-after-its-last-reply.md) | fixed |
+|  | [With early locks, plans keep an ordinary transaction from their key](plans-starve-an-ordinary-transaction.md) | fixed |
 |  | [On Kubernetes a drained host blocked all evictions, and a rolling update did not wait for guardians](pods-are-probed-for-the-wrong-thing.md) | fixed |
 |  | [A jam that lasted for 15 s taught the slow start that polls of seconds were usual](polls-of-seconds-became-usual.md) | fixed |
 |  | [The Java pool drops the user variables that a MariaDB URL sets, so later transactions commit wrong values](pool-forgets-the-urls-variable.md) | fixed |
@@ -682,6 +709,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A statement with a backslash in a key locked its table](postgres-backslash-locks-the-table.md) | fixed |
 |  | [One large `INSERT` took gigabytes of memory, and stopped the proxy for seconds](postgres-bulk-insert-freezes-the-proxy.md) | fixed |
 |  | [A transaction that reads PostgreSQL's catalog or a sequence can see both sides of another's commit](postgres-catalog-is-not-locked.md) | fixed |
+|  | [A statement whose error was caught did not count as its flow's read](postgres-caught-error-hides-a-read.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](postgres-caught-insert.md) | fixed |
 |  | [Outside a join, a function that caught all errors swallowed the refusal of its write](postgres-caught-refusal-drops-a-write.md) | fixed |
 |  | [The service exited if it started while its database allowed no connections](postgres-closed-database-ends-the-service.md) | fixed |
@@ -758,10 +786,13 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A `DROP TABLE` beside reads of that table ended the proxy's process](postgres-null-kills-the-proxy.md) | fixed |
 | L14 | [PostgreSQL came back on an old disk, and its service answered from before a commit](postgres-old-disk.md) | fixed |
 |  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](postgres-old-value-behind-a-scan.md) | fixed |
+|  | [A `--restored-without` that was left in place excused the next restore of the table too](postgres-old-word-excuses-a-new-loss.md) | fixed |
 |  | [An ORM's read after its commit hung until the request's deadline](postgres-orm-read-after-commit-hangs.md) | fixed |
 |  | [A transaction could see a row that a bypassing session had added to its set and later removed, and still commit](postgres-outside-row-is-a-phantom.md) | fixed |
 |  | [`NOWAIT` and `pg_try_advisory_xact_lock` met the locks of a commit that had been acknowledged](postgres-own-commit-still-holds-its-locks.md) | fixed |
+|  | [Two parallel SQL calls lost an update if the first had read it only within a write](postgres-parallel-calls-lose-an-unshown-read.md) | fixed |
 |  | [Two calls of one transaction read a row, both wrote it, and one update was lost](postgres-parallel-calls-lose-an-update.md) | fixed |
+|  | [Parallel calls to a Rust service ran under each other's settings](postgres-parallel-calls-swap-settings.md) | fixed |
 |  | [A table that only a parallel worker read was never locked](postgres-parallel-worker.md) | fixed |
 |  | [A user's trigger that the catalog calls internal read without locks](postgres-partition-trigger-on-14.md) | fixed |
 |  | [A service that was said to have stopped for good took its database back if that was restored to before its successor](postgres-predecessor-on-an-old-disk.md) | fixed |
@@ -784,11 +815,13 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A reader of `amalgam_commits` stopped every vote](postgres-reading-the-commits-table-stops-all-writers.md) | fixed |
 | W3 | [Through PostgreSQL a reader was shown a mix, and committed](postgres-reads-show-a-mix.md) | fixed |
 |  | [A read by an index that was then dropped, or by a row's address, took no lock](postgres-reads-that-no-count-shows.md) | fixed |
+|  | [A backup called its cut whole although the database lacked a commit](postgres-refused-database-gets-a-whole-cut.md) | fixed |
 | L13 | [A removed host's commits stayed prepared in PostgreSQL, and its successor read past them](postgres-removed-host.md) | fixed |
 |  | [A statement stored the label that its string had meant before a rename](postgres-renamed-enum-label-is-stored-wrongly.md) | fixed |
 |  | [A stalled client that had changed `application_name` kept its rows after a restart of the daemon](postgres-renamed-session-keeps-its-locks.md) | fixed |
 |  | [`SET SESSION AUTHORIZATION DEFAULT` kept the role](postgres-reset-authorization-keeps-the-role.md) | fixed |
 |  | [After a long doubt, a restarted proxy took no write for half a minute](postgres-restart-beside-a-doubt.md) | fixed |
+|  | [While a dump was loaded, readers committed sums of a table that was losing its partitions](postgres-restore-drops-partitions-under-readers.md) | fixed |
 |  | [Open connections went on serving a database that the service had refused](postgres-restored-in-place-is-still-served.md) | fixed |
 |  | [A single table that was restored from an older dump was served](postgres-restored-table-goes-unnoticed.md) | fixed |
 |  | [A database that went back to before any service was taken as it was by a new one](postgres-restored-to-before-any-service.md) | fixed |
@@ -812,6 +845,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H10 | [A cycle through a row's sharer was not seen while its writer still waited for the table](postgres-sharer-behind-a-scan.md) | fixed |
 |  | [A deadlock through a PostgreSQL row's second sharer was missed if no key named the row, and its writer shared it too or that sharer waited in the same database](postgres-sharer-of-an-unknown-row.md) | fixed |
 | H10 | [A cycle through a row's second sharer is not seen if no key names the row](postgres-sharer-without-a-key.md) | fixed |
+|  | [One connection that a firewall had forgotten stopped all logins to the proxy](postgres-silent-connection-stops-logins.md) | fixed |
 |  | [With warnings turned off, a vote was cast that no standby had](postgres-silent-standby.md) | fixed |
 |  | [The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit](postgres-snapshot-taken-early.md) | fixed |
 | W2 | [SQL that ran after the response committed in part](postgres-sql-after-the-response.md) | fixed |
@@ -819,6 +853,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A statement that was sent again stored an old time](postgres-stale-time-strings.md) | fixed |
 |  | [The PostgreSQL adapter served a dump that was only partly loaded, if it did not recognize the loader](postgres-stalled-load-is-served.md) | fixed |
 | W7 | [A statement began after its abort, and made a false victim](postgres-statement-after-its-abort.md) | fixed |
+|  | [After a migration, a Rust handler's parameter kept its column's old type](postgres-statement-keeps-an-old-type.md) | fixed |
 |  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](postgres-stranded-commit-is-forgotten.md) | fixed |
 | S7 | [Any user of a database could keep its service from starting, with one `PREPARE`](postgres-strangers-entry.md) | fixed |
 |  | [Any user of a database could keep its service from starting, with the name of an old commit](postgres-strangers-old-name.md) | fixed |
@@ -831,6 +866,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [PostgreSQL's `transaction_timeout` reached the owner as `failure`](postgres-transaction-timeout-is-a-failure.md) | fixed |
 |  | [A trigger that a deferred trigger put off again ran after other servers had let go](postgres-trigger-deferred-again.md) | fixed |
 |  | [After `ROLLBACK TO`, a dropped partition changed what the transaction had read](postgres-undone-read-misses-a-definition.md) | fixed |
+|  | [The proxy committed the writes of rows that a client had never fetched](postgres-unfetched-rows-commit-their-writes.md) | fixed |
 |  | [A job with unlocked reads could give a table an heir, past that table's readers](postgres-unlocked-heir-passes-a-reader.md) | fixed |
 |  | [An unlocked PostgreSQL statement missed a commit in an inheriting table, or one that a partition's trigger reads](postgres-unlocked-read-misses-an-heir.md) | fixed |
 |  | [A crash emptied an unlogged table, and so undid half of a commit](postgres-unlogged-table-loses-a-commit.md) | fixed |
@@ -872,6 +908,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Python transaction committed without a write or a call that lacked its `await`](python-unawaited-write.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](python-veto-after-commit.md) | fixed |
 | L8 | [A Python server lost the write of a late call in a transaction that committed](python-voided-vote.md) | fixed |
+|  | [A Python server's worker applies a queued write after its transaction has aborted](queued-write-outlives-its-abort.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](quota-took-the-reserve.md) | fixed |
 |  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure`, and is retried](raised-304-becomes-a-failure.md) | fixed |
 |  | [If a Python HTTP client raises for its status, a cache's 404 passes for the handler's answer](raising-client-passes-a-foreign-404.md) | fixed |
@@ -907,6 +944,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The relay cannot delete the events that have filled a store](relay-is-stuck-on-a-full-store.md) | fixed |
 |  | [The relay exits if NATS is down when it starts](relay-quits-if-nats-starts-later.md) | fixed |
 |  | [A relay that holds more events than it can repeat within the window for duplicates repeats them for ever](relay-repeats-a-long-list-for-ever.md) | fixed |
+|  | [The relay repeats events for as long as a busy NATS stream is always emptied between its window for duplicates and the sync](relay-repeats-for-a-periodic-consumer.md) | fixed |
 |  | [A relay whose NATS user may not ask about its stream stalls after 150 s](relay-stalls-without-stream-rights.md) | fixed |
 |  | [The relay deletes an event whose repeat NATS has not synced, if that has the number of the lost message](relay-takes-a-repeat-for-its-synced-original.md) | fixed |
 |  | [A log that had grown long kept its released files for many seconds](released-files-go-one-at-a-time.md) | fixed |
@@ -928,6 +966,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Two old disks revived an ended epoch of six replicas, after two hosts were removed](removed-leavers-let-six-revive-an-epoch.md) | fixed |
 |  | [A reopened group lost a commit if a newcomer that had been rebuilt was removed](removed-newcomer-passed-for-unused.md) | fixed |
 |  | [A named service that was removed with its only host comes back by itself, and answers from a former host's outdated copy](removed-service-returns-with-old-data.md) | fixed |
+|  | [A gateway or proxy that waits for its address exits when its certificate or password is renewed](renewal-kills-the-waiting-gateway.md) | fixed |
 | H14 | [`fleet reopen` kept deposing a group whose missing host had returned](reopen-deposed-a-sound-group.md) | fixed |
 |  | [A reopening after a last resort stopped all backups, and then closed healthy hosts](reopen-forgets-a-last-resort.md) | fixed |
 |  | [A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded](reopen-refuses-three-of-five.md) | fixed |
@@ -949,6 +988,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | S2 | [One report of waits could stall its daemon, or kill those of other hosts](report-stops-daemons.md) | fixed |
 |  | [`backup` reports a PostgreSQL restore point that a crash of the database then erases](reported-restore-point-is-not-durable.md) | fixed |
 |  | [A client that was admitted for reports could write through any service](reporting-user-could-write.md) | fixed |
+|  | [With early locks, an abort tells its owner of a write that never commits](requested-abort-shows-an-aborted-write.md) | fixed |
 |  | [`rescue` says that a log "has every commit", although its store loses acknowledged commits](rescue-calls-a-log-with-a-gap-whole.md) | fixed |
 |  | [A rescue forgot that its cluster had been restored from a backup](rescue-forgets-a-restore.md) | fixed |
 |  | [A rescue failed if the last force had reached only the mirror](rescue-ignored-the-mirror.md) | fixed |
@@ -991,6 +1031,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [In a restored cluster, a standby cannot take over from a host that has not started yet](restored-service-cannot-fail-over.md) | fixed |
 |  | [Restored stores waited for a host that had been removed](restored-stores-wait-for-a-removed-host.md) | fixed |
 |  | [A survivor that lost its disk during a reopening helped commit what was then overwritten](restored-survivor-forgot-its-vote.md) | fixed |
+|  | [Java jobs that resume a transaction lose an update](resuming-threads-lose-an-update.md) | fixed |
 |  | [A run that resumed could outrank another copy of its host by chance, and lose that copy's commits](resumption-steps-over-a-copy.md) | fixed |
 |  | [`retire` on a new standby deleted the service's data](retire-on-a-standby.md) | fixed |
 |  | [The retries of hot keys kept a jam up long after its cause](retries-of-hot-keys-kept-a-jam-up.md) | fixed |
@@ -1016,8 +1057,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A rotation closed every host whose disk was full](rotation-closes-a-host-with-a-full-disk.md) | fixed |
 |  | [`rotate --authority` deleted the old key when only one host knew the new one](rotation-deletes-the-key-that-the-majority-needs.md) | fixed |
 |  | [A rotation that reached only a cut-off machine voided the certificate of its later replacement](rotation-voided-a-replacement.md) | fixed |
+|  | [A Python transaction commits between two calls of one of its tasks](running-task-commits-half.md) | fixed |
 |  | [After the last resort, salvaged replicas destroyed the commits that it had given up](salvaged-commits-dropped-in-silence.md) | fixed |
 |  | [A salvaged replica could leave its disk full for ever](salvaged-replica-kept-its-disk-full.md) | fixed |
+|  | [The gateway rejects a repeat whose request is spelled in base64 where the first was text](same-bytes-count-as-another-request.md) | fixed |
 |  | [The guide's `Meter` never checkpoints under a steady load](sample-never-checkpoints.md) | fixed |
 |  | [A save could take more room than the cleaner's reserve, and the disk then stayed full](save-overruns-the-reserve.md) | fixed |
 |  | [An owner that saved its id, as the manual said, could be told `took_effect` of calls that never committed](saved-id-names-another-historys-commit.md) | fixed |
@@ -1085,6 +1128,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | fixed |
 |  | [A slow guardian of an added host refused the operator's word](slow-guardian-refused-the-word.md) | fixed |
 | H21 | [A deadlock through a host whose answers are over 700 ms later than the others' could stand for over 3 s](slow-hosts-delay-their-cycles.md) | fixed |
+|  | [With early locks, a veto behind a slow plan is reported as a failure of its host](slow-key-store-turns-a-veto-into-a-failure.md) | fixed |
 |  | [A host whose own link and disk were slow could refuse most of its owners](slow-link-holds-back-its-owners.md) | fixed |
 |  | [Python tasks that race, and take over a second between their calls, are vetoed even under `transact`](slow-parts-race-again-in-the-retry.md) | fixed |
 |  | [In a jam, slow readers kept all writers from a lock whose oldest in line had given up](slow-readers-starve-wary-writers.md) | fixed |
@@ -1109,12 +1153,14 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it](small-fleet-recovers-slowly-from-a-full-network.md) | fixed |
 |  | [One user with many small servers could have the callers of another's larger server aborted](small-servers-turned-bystanders-away.md) | fixed |
 |  | [Small updates of a large store make every daemon of its group several times as large as the store](small-updates-swell-every-daemon.md) | fixed |
+|  | [With early locks, a snapshot has an append to a large value, and lacks the plan that read the value before it](snapshot-has-an-append-before-its-reader.md) | fixed |
 |  | [A snapshot can show half of a transaction that follows two checkpoints](snapshot-loses-track-of-an-heirs-heir.md) | fixed |
 |  | [A snapshot on a daemon of 0.3.0 did not say why it failed](snapshot-on-an-old-daemon-names-no-cause.md) | fixed |
 |  | [A snapshot could go on opening for seconds after its deadline](snapshot-opens-past-its-deadline.md) | fixed |
 |  | [A snapshot shows a topic's present events beside earlier values](snapshot-reads-present-events.md) | fixed |
 |  | [The manual says that a request may be any bytes, but one prefix is refused](some-requests-cannot-be-sent.md) | fixed |
 |  | [Parallel parts that each check a key and then increment it are vetoed even under `transact`](sound-parallel-work-is-vetoed-for-good.md) | fixed |
+|  | [After a restart of the daemon, a waiting process takes a name from the running one](spare-splits-a-programs-pools.md) | fixed |
 |  | [A replica filled a gap from spares although the holder only had yet to find the record](spares-taken-during-a-readback.md) | fixed |
 |  | [Redo was refused for a disk that had room again](stale-free-space-refused-redo.md) | fixed |
 |  | [A stall at hot keys turns away owners that do not retry](stall-refuses-owners-without-retries.md) | fixed |
@@ -1169,6 +1215,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](talking-peer-given-up-early.md) | fixed |
 |  | [A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort](task-writes-after-its-abort.md) | fixed |
 |  | [A large temporary file is refused as a streamed body](temporary-file-is-refused.md) | fixed |
+|  | [A test with the pytest fixture passes, and commits in the cluster outside](test-commits-in-the-real-cluster.md) | fixed |
 |  | [The test of putting kept files back failed now and then](test-left-new-segments.md) | fixed |
 |  | [A test of PostgreSQL sometimes failed with "the votes did not come in time"](test-stops-postgres-with-a-lock.md) | fixed |
 |  | [Tests went with their mechanisms, and nothing took their place](tests-without-successors.md) | fixed |
@@ -1185,6 +1232,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [No critical alert fired when all hosts of a group were down](total-outage-raises-no-critical-alert.md) | fixed |
 |  | [Work under `transact` checkpoints, and is then called aborted or runs again](transact-aborts-after-committing-a-part.md) | fixed |
 |  | [A `transactional` endpoint demands a parameter `tx`](transactional-endpoint-asks-for-tx.md) | fixed |
+|  | [A sound log counts as lost if you put it back after starting the daemon on an old copy](true-log-after-a-backup.md) | fixed |
 |  | [Three true logs were given up if their machines had rebooted with the logs' directories unmounted](true-log-after-an-empty-disk.md) | fixed |
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](true-roster-refuted-by-a-seal.md) | fixed |
 | H19 | [A restart waited for a birth host that had fallen silent minutes before](trust-in-a-silent-host.md) | fixed |
@@ -1202,6 +1250,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Two guardians that stalled together could each hold up the same commit](two-stalls-held-up-one-commit.md) | fixed |
 |  | [Two tasks within one handler lose an update, even with `get_for_update`](two-tasks-of-one-handler-lose-an-update.md) | fixed |
 |  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | fixed |
+|  | [Two servers lose an update if each reads and writes a key as it votes](two-voters-lose-an-update.md) | fixed |
+|  | [Two processes that wait for one Unix socket can remove each other's](two-waiting-gateways-unlink-each-other.md) | fixed |
 |  | [A mistake in a host's config let a second daemon take its socket](typo-hands-the-socket-to-a-second-daemon.md) | fixed |
 | H21 | [A ward that was lost just as it replaced a dead guardian left its transactions undecided](unannounced-handover.md) | fixed |
 |  | [An uneven network held owners back](uneven-network-holds-back-owners.md) | fixed |
@@ -1222,6 +1272,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Under uvloop, a Python handler that calls `call_later(0, ..)` is vetoed](uvloop-timer-that-is-due-is-vetoed.md) | fixed |
 |  | [A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent.](variable-name-hides-a-wrong-currval.md) | fixed |
 | W13 | [`amalgam log verify` said that no record was missing when most were](verify-misses-gaps.md) | fixed |
+|  | [`log verify` of a copy of a packaged host judged the machine's own log](verify-of-a-copy-reads-the-installed-log.md) | fixed |
 |  | [A veto is reported as `failure`, and so retried, if its calls take over 3 s to return](very-slow-veto-is-called-a-failure.md) | fixed |
 |  | [A veto was reported as a rollback if further calls reached the vetoing host](veto-beside-later-calls.md) | fixed |
 |  | [A veto in a deep tree of calls is reported as `failure` on busy hosts, and so retried](veto-climbs-a-deep-tree-too-slowly.md) | fixed |
@@ -1231,6 +1282,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An empty disk beside an old one did not name the last resort](wait-did-not-name-the-last-resort.md) | fixed |
 | W6 | [A request for a lock outlived its call, and a transaction that waited for nobody was aborted as a deadlock](wait-outlives-call.md) | fixed |
 |  | [On a host without a majority, calls waited until their deadlines for the locks of a transaction that had aborted](waiters-hung-behind-an-unpledged-abort.md) | fixed |
+|  | [A waiting process of a service with standbys says nothing, and `amalgam services` does not show a waiting gateway](waiting-process-says-nothing.md) | fixed |
 |  | [A `fleet show --wait` that is waiting while the hosts are restored removes a host again](waiting-show-undoes-a-restore.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](waits-outlast-a-servers-part.md) | fixed |
 |  | [A ward that had been set back could copy the false branch at the gate, and never open](ward-copied-the-false-branch.md) | fixed |
@@ -1238,6 +1290,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that was rebuilding its log could stay closed for ever](ward-with-a-gap-never-led.md) | fixed |
 |  | [A watcher's watermark makes a healthy birth host stop serving, and abort its transactions](watcher-stops-a-healthy-root.md) | fixed |
 | H8 | [One transaction with very many calls stopped its callee's daemon](wide-calls.md) | fixed |
+|  | [A transaction that wrote in 31,000 stores crashed its birth host](wide-decision-crashes-the-birth-host.md) | fixed |
 |  | [After a slow spell, the backlog of the hottest keys can last for tens of seconds](wide-fleet-jams-on-slow-machines.md) | fixed |
 | H8 | [Two transactions that waited for thousands of keys stopped their host's daemon](wide-waits.md) | fixed |
 |  | [A survivor that was wiped during an interrupted reopening stalled its group until the last resort](wiped-survivor-stalls-its-group.md) | fixed |

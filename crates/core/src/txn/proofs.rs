@@ -140,11 +140,20 @@ impl Proofs {
 
     /// Logs a digest. [`Self::is_proved`] holds of the ticket once no other history can have anything else there.
     pub fn pledge(&mut self, cx: &mut TxnContext, digest: u32) -> Ticket {
+        self.prove_record(cx, amalgam_wire::record::Pledge { checksum: digest }.into())
+    }
+
+    /// The same with any record, which is left out if no proof is needed.
+    pub fn prove_record(
+        &mut self,
+        cx: &mut TxnContext,
+        record: amalgam_wire::record::Record,
+    ) -> Ticket {
         let basis = Basis::cheapest(cx);
         if basis == Basis::Nothing {
             return self.proved;
         }
-        cx.log.pledge(digest);
+        cx.log.append(record);
         if basis == Basis::Disks {
             return cx.log.force();
         }

@@ -12,10 +12,14 @@
 //! **A reader** marks its receipt alone. Its id has had no effect, but an owner that is rolled back and asks to commit
 //! again finds that it has committed.
 
-use amalgam_wire::{TxnId, local::Begun, record::Decided};
+use amalgam_wire::{
+    TxnId,
+    local::Begun,
+    record::{Decided, Pledge, Record},
+};
 
 use super::{Coordinator, owner::Owner};
-use crate::context::TxnContext;
+use crate::{Time, context::TxnContext, txn::proofs::digest_of};
 
 /// The protocol from which all replicas understand a decision's receipt.
 pub(crate) const RECEIPTS_SINCE: u32 = 12;
@@ -40,11 +44,13 @@ impl Coordinator {
         self.receipt = Some(receipt);
     }
 
-    /// The proof of its end covers this record.
-    pub(super) fn log_reader(&self, cx: &mut TxnContext) {
-        let is_needed = !cx.config.placement.waives_proofs() && !planted!("reader-is-unmarked");
-        if let Some(sequence) = self.receipt.filter(|_| is_needed) {
-            cx.log.append(Decided { txn: TxnId { sequence, ..self.txn }, ..Decided::default() });
+    /// The record whose proof ends a transaction that only read.
+    pub(super) fn readers_end(&self, now: Time) -> Record {
+        match self.receipt.filter(|_| !planted!("reader-is-unmarked")) {
+            Some(sequence) => {
+                Decided { txn: TxnId { sequence, ..self.txn }, ..Decided::default() }.into()
+            }
+            None => Pledge { checksum: digest_of("end", (self.txn, now.0)) }.into(),
         }
     }
 

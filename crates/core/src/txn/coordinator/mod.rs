@@ -26,10 +26,7 @@ pub(crate) use self::{
     identity::RECEIPTS_SINCE,
     timing::Awaited,
 };
-use super::{
-    calls::ballots::Ballots,
-    proofs::{Proofs, digest_of},
-};
+use super::{calls::ballots::Ballots, proofs::Proofs};
 use crate::{SessionId, Time, context::TxnContext, replica::Ticket};
 
 pub(crate) struct Coordinator {
@@ -147,20 +144,17 @@ impl Coordinator {
         let takes_effect = has_changed
             || ballots.has_one_phase_server()
             || work.has_heir && !planted!("checkpoint-unlogged");
-        let digest = digest_of("end", (txn, cx.now.0));
         if takes_effect || planted!("reader-is-logged") {
             let receipt = self.receipt.filter(|_| !planted!("receipt-unlogged"));
             cx.log.append(Decided { txn, parts: ballots.take_parts(txn), receipt });
-        } else {
-            self.log_reader(cx);
         }
         let decision = if takes_effect {
             Decision::Logged(proofs.force(cx, txn))
         } else if work.rests_on_decisions || work.has_called && !cx.is_news_forced() {
-            cx.log.pledge(digest);
+            cx.log.append(self.readers_end(cx.now));
             Decision::Forced(proofs.force(cx, txn))
         } else {
-            let ticket = proofs.pledge(cx, digest);
+            let ticket = proofs.prove_record(cx, self.readers_end(cx.now));
             proofs.await_proof(ticket, txn);
             Decision::Proved(ticket)
         };
