@@ -147,6 +147,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A blocking Python owner loses the update of a pool's job that runs beside it](blocking-owner-loses-its-jobs-update.md) | fixed |
 |  | [A blocking `tx.request` outlasts its deadline](blocking-request-outlasts-its-deadline.md) | fixed |
 |  | [With three replicas, a branch that gave way to a snapshot was dropped in silence, or mixed into the other](branch-dropped-for-a-snapshot.md) | fixed |
+|  | [A burst of deaths or of closed connections froze a daemon for up to 40 s](burst-of-events-freezes-a-daemon.md) | fixed |
 |  | [A Rust server takes quadratic time when thousands of its handlers go on at once](burst-of-handlers-is-quadratic.md) | fixed |
 |  | [A busy gateway says that a sound request was wrong](busy-gateway-calls-a-good-request-wrong.md) | fixed |
 |  | [One EAGAIN from io_uring stopped the daemon with "the disk failed"](busy-ring-passes-for-a-failed-disk.md) | fixed |
@@ -1219,6 +1220,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The test of putting kept files back failed now and then](test-left-new-segments.md) | fixed |
 |  | [A test of PostgreSQL sometimes failed with "the votes did not come in time"](test-stops-postgres-with-a-lock.md) | fixed |
 |  | [Tests went with their mechanisms, and nothing took their place](tests-without-successors.md) | fixed |
+|  | [A host on a thin link got the same data again and again, and stayed closed](thin-link-fills-with-copies.md) | fixed |
 |  | [A Python handler's thread overwrites a later commit after its own transaction has aborted](thread-writes-after-its-abort.md) | fixed |
 | G5 | [With an old disk and two empty ones, a group opened without a word and showed a mix](three-bad-disks.md) | fixed |
 |  | [Three needless waits: after a stop, for a rebuilding host, and for a hung log](three-needless-waits.md) | fixed |
