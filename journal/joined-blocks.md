@@ -70,7 +70,7 @@ requests, aiohttp and urllib3 follow redirects by default, which would take the 
 The hooks wait in a thread, which asks the daemon. A transaction that changes nothing has no lasting outcome, so a request with hooks writes an empty logical message. [Asking for PostgreSQL's id was not enough](bugs/django-drops-a-readers-hooks.md).
 They are lost with their process, as in Django. Keeping them would mean pickling closures.
 
-A Django program that joins by hand cannot be refused. It sends the proxy the same login and the same statements as any program on psycopg, and need not import our package. Only a guess from the look of its SQL could tell them apart.
+A Django program that joins by hand cannot be refused. It sends the proxy the same login and the same statements as any program on psycopg, and need not import our package. Only a guess from the look of its SQL could tell them apart. In a process that has our package, [its hooks are now held](unjoined-writes-in-python.md).
 
 ## Reproducers that needed an upgrade step
 Their checks are unchanged.

@@ -1,28 +1,41 @@
 # mypy: ignore-errors
 """A Django service in one file. Its hooks write to the file `sent`."""
 
+import logging
 import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from asgiref.sync import sync_to_async
 from django.conf import settings
 from django.core.asgi import get_asgi_application
 from django.core.wsgi import get_wsgi_application
-from django.db import DatabaseError, connection, transaction
+from django.db import DatabaseError, connections, transaction
 from django.http import Http404, HttpResponse, HttpResponseRedirect, StreamingHttpResponse
 from django.template import Context, Engine
 from django.urls import path
 from django.utils.deprecation import MiddlewareMixin
 from django.views.decorators.cache import cache_page
 
+import amalgam
 from amalgam.django import joined
 
 DATABASE = {"ENGINE": "django.db.backends.postgresql", "NAME": "shop", "USER": "app", "PORT": 6432}
 DATABASE |= {"HOST": os.environ["PROXY"], "ATOMIC_REQUESTS": os.environ["ATOMIC"] == "True"}
+if "SERVICE" in os.environ:
+    DATABASE["OPTIONS"] = {"service": os.environ["SERVICE"]}
+OTHER = DATABASE | {"ATOMIC_REQUESTS": False}
+SQLITE = {"ENGINE": "django.db.backends.sqlite3", "NAME": "notes"}
 JOIN = [] if "NO_JOIN" in os.environ else ["amalgam.django.Join"]
 CACHE = [f"django.middleware.cache.{it}CacheMiddleware" for it in ["Update", "FetchFrom"]]
+logging.getLogger("amalgam").addHandler(logging.FileHandler("site-log"))
 settings.configure(
-    DATABASES={"default": DATABASE},
+    DATABASES={
+        "default": DATABASE,
+        "other": OTHER,
+        "notes": SQLITE,
+    },
     MIDDLEWARE=[*JOIN, f"{__name__}.Sorry", *(CACHE if "CACHE" in os.environ else [])],
     ROOT_URLCONF=__name__,
     ALLOWED_HOSTS=["*"],
@@ -38,8 +51,8 @@ class Sorry(MiddlewareMixin):
         return HttpResponseRedirect("/sorry") if isinstance(error, KeyError) else None
 
 
-def run(query):
-    with connection.cursor() as cursor:
+def run(query, alias="default"):
+    with connections[alias].cursor() as cursor:
         cursor.execute(query)
         return cursor.fetchone()[0]
 
@@ -110,6 +123,29 @@ def after_the_view(request, how):
     return response
 
 
+POOL = ThreadPoolExecutor(1)
+BUMP_ALONE = "UPDATE cells SET n = n + 1 WHERE id = 3 RETURNING n"
+
+
+def beside(request, how):
+    """Uses a connection that has not joined, and hides what comes of it."""
+    bump()
+    with suppress(Exception):
+        if how == "alias":
+            run(BUMP_ALONE, "other")
+        if how == "sqlite":
+            run("CREATE TABLE notes (n int)", "notes")
+        if how == "thread":
+            (thread := threading.Thread(target=run, args=[BUMP_ALONE])).start()
+            thread.join()
+        if how == "pool":
+            POOL.submit(run, BUMP_ALONE).result()
+    if how == "marked":
+        with amalgam.outside():
+            POOL.submit(run, BUMP_ALONE).result()
+    return HttpResponse(run("SELECT n FROM cells WHERE id = 3", "other") + run("SELECT 0", "notes"))
+
+
 def page(request):
     return HttpResponse(run("SELECT n FROM cells WHERE id = 1"))
 
@@ -122,6 +158,8 @@ def fragment(request):
 
 urlpatterns = [
     path("after/<how>", after_the_view),
+    path("beside/<how>", joined(beside)),
+    path("path", joined(lambda _: HttpResponse(run("SHOW search_path")))),
     path("atomic/<how>", joined(transaction.atomic(work))),
     path("page/plain", joined(page)),
     path("page/inner", joined(cache_page(600)(page))),

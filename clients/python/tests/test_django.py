@@ -1,6 +1,8 @@
 # mypy: allow-untyped-defs, allow-untyped-calls, no-check-untyped-defs
 """Django behind a real server, with PostgreSQL behind the proxy."""
 
+import os
+import signal
 import sys
 from contextlib import suppress
 
@@ -8,12 +10,14 @@ import httpx
 import postgres
 import psycopg
 import pytest
-from cluster import TESTS, eventually
+from cluster import BUILD, TESTS, eventually
 
 from amalgam import Aborted, Vetoed
 from amalgam.http import RECEIPT_HEADER, TOKEN_HEADER
 
 SCHEMA = "CREATE TABLE cells (id int PRIMARY KEY, n int); INSERT INTO cells VALUES (1, 0), (2, 0)"
+SCHEMA += ", (3, 0)"
+PATH = "-csearch_path=b,public"
 GUNICORN = ["-m", "gunicorn", "--no-control-socket", "--bind", "fd://0", "--pythonpath", TESTS]
 GUNICORN += ["django_site:wsgi"]
 UVICORN = ["-m", "uvicorn", "--fd", "0", "--app-dir", TESTS, "django_site:asgi"]
@@ -40,10 +44,52 @@ import logging, sys
 import amalgam.django, django_site
 
 logging.basicConfig(filename="log")
-amalgam.django._PATIENCE_S, amalgam._hooks._EXIT_PATIENCE_S = map(float, sys.argv[2:])
+amalgam._hooks._PATIENCE_S, amalgam._hooks._EXIT_PATIENCE_S = map(float, sys.argv[2:])
 with amalgam.django.join(sys.argv[1]):
     django_site.bump()
     django_site.announce("unsure")
+"""
+
+# It imports no helper, and joins by a statement of its own.
+BY_HAND = """
+import contextlib, os
+import amalgam
+from django.conf import settings
+from django.db import connection, transaction
+
+database = {"ENGINE": "django.db.backends.postgresql", "NAME": "shop", "USER": "app", "PORT": 6432}
+database |= {"HOST": os.environ["PROXY"]}
+database |= {"OPTIONS": {"options": "--amalgam.unjoined_writes=allowed"}}
+settings.configure(DATABASES={"default": database})
+sent = []
+
+def bill(token):
+    with transaction.atomic(), connection.cursor() as sql:
+        sql.execute("SELECT amalgam_join(%s)", [token])
+        assert sql.fetchone() == (str(tx.id),)
+        transaction.on_commit(lambda: sent.append(name))
+    return token
+
+for name in ["aborted", "committed"]:
+    with contextlib.suppress(KeyError), amalgam.Host().transaction() as tx:
+        tx.carry(bill, receipt=lambda token: token)
+        assert not sent
+        {"committed": 1}[name]
+with transaction.atomic(), connection.cursor() as sql:
+    sql.execute("SELECT 1")
+    transaction.on_commit(lambda: sent.append("alone"))
+assert sent == ["committed", "alone"], sent
+"""
+
+# A server that leaves SIGTERM to its default action.
+WSGIREF = """
+import socket, wsgiref.simple_server as simple
+import django_site
+
+server = simple.WSGIServer(("127.0.0.1", 0), simple.WSGIRequestHandler, bind_and_activate=False)
+server.socket, server.base_environ = socket.socket(fileno=0), {"SERVER_PORT": "80"}
+server.set_app(django_site.wsgi)
+server.serve_forever()
 """
 
 
@@ -209,3 +255,46 @@ def test_a_joined_view_without_the_middleware_does_no_work_for_a_transaction(sit
             site.post(how)
     assert (site.total(), site.sent()) == (0, [])
     assert httpx.post(f"{site.url}/writes", trust_env=False).text == "1"
+
+
+@pytest.mark.parametrize("server", [GUNICORN, UVICORN])
+def test_a_write_on_a_connection_that_has_not_joined_is_vetoed_unless_it_is_marked(site, server):
+    site.start(server)
+    for how in ["alias", "sqlite", "thread", "pool"]:
+        with pytest.raises(Vetoed, match=r"amalgam\.outside"):
+            site.post(f"beside/{how}")
+    assert (site.total(), site.post("beside/reads").text, site.total()) == (0, "0", 1)
+    assert (site.post("beside/marked", commits=False).text, site.total()) == ("1", 1)
+    for total, how in enumerate(["alias", "thread", "pool"], 2):
+        assert httpx.post(f"{site.url}/beside/{how}", trust_env=False).text == str(total)
+
+
+def test_hooks_of_a_join_by_hand_run_only_once_their_owner_has_committed(site):
+    assert site.cluster.spawn(1, sys.executable, "-c", BY_HAND).wait() == 0
+
+
+@pytest.mark.parametrize("server", [UVICORN, GUNICORN, ["-c", WSGIREF]], ids=lambda it: it[1][:8])
+def test_sigterm_waits_for_hooks_whose_transaction_has_yet_to_commit(site, server):
+    site.start(server, False, f"PYTHONPATH={TESTS}")
+    process, log = site.cluster._services[1, "site"], site.cluster.directory / "site-log"
+    with site.host.transaction() as tx:
+        tx.request(httpx.post, f"{site.url}/writes", trust_env=False)
+        os.kill(process.pid, signal.SIGTERM)
+        eventually(lambda: process.poll() is not None or "the exit waits" in log.read_text())
+    assert process.wait() in (0, -signal.SIGTERM)
+    assert (site.total(), site.sent()) == (1, ["writes 1"])
+
+
+@pytest.mark.parametrize("source", ["SERVICE=shop", "PGSERVICE=shop", f"PGOPTIONS={PATH}"])
+def test_a_joined_connection_has_the_options_that_libpq_would_have_given_it(site, source):
+    (services := site.cluster.directory / "services").write_text(f"[shop]\noptions={PATH}")
+    site.start(GUNICORN, False, source, f"PGSERVICEFILE={services}")
+    assert site.post("path").text == httpx.post(f"{site.url}/path", trust_env=False).text
+    assert site.post("path").text.replace(" ", "") == "b,public"
+
+
+def test_a_joined_login_runs_no_transaction_of_its_own_that_could_abort(site):
+    site.start(GUNICORN, False, "PGOPTIONS=-cTimeZone=Asia/Tokyo")
+    # The proxy's own transactions begin on host 1, and the owner's on host 0.
+    assert site.cluster.spawn(1, BUILD / "amalgam", "abort", "--next-commit").wait() == 0
+    assert site.post("path").status_code == 200

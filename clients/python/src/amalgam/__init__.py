@@ -29,6 +29,7 @@ from ._errors import (
 from ._id import TxnId
 from ._owner import AsyncHost
 from ._plan import Committed, Plan
+from ._scope import outside
 from ._transaction import AsyncTransaction
 
 __all__ = [
@@ -59,4 +60,5 @@ __all__ = [
     "Unrecoverable",
     "Vetoed",
     "Wait",
+    "outside",
 ]

@@ -24,6 +24,7 @@ from ._owner import AsyncHost, Opening, Retries
 from ._plan import Committed, Plan
 from ._responses import Received
 from ._runners import runner
+from ._scope import Scope, entered
 from ._snapshot import StoreName, Stores
 from ._token import Response, Status, Token
 from ._transaction import AsyncTransaction
@@ -269,12 +270,17 @@ class Host:
         tx._flows.root = runner()
         try:
             try:
-                yield Transaction(tx)
+                with entered(scope := Scope(self._host.socket)):
+                    yield Transaction(tx)
+                scope.ensure_none_refused()
             except Exception as error:
                 bridge.wait(tx._confirm_grounds(error))
                 raise
             tx._flows.excuse()
             bridge.wait(tx._finish())
+            if not tx._is_handed_over:
+                scope.has_committed = True
+                scope.await_hooks()
         finally:
             tx._flows.close()  # At exit, the loop may never get to it.
             bridge.post(tx._drop)

@@ -29,6 +29,7 @@ from ._link import Link, Path, answer, pauses, socket_path
 from ._once import Once, OnceOptions
 from ._plan import Committed, Plan
 from ._runtime import running_loop
+from ._scope import Scope, entered, note_repeats
 from ._snapshot import StoreName, Stores
 from ._transaction import NEVER_ISSUED, AsyncTransaction, ask_to_own, deadline_after
 from ._wire import local_pb2 as local
@@ -71,6 +72,7 @@ class Retries:
 
     def note(self, tx: AsyncTransaction) -> None:
         self.tx, tx._is_retried = tx, True
+        note_repeats()
         tx._turn = asyncio.Lock() if self._has_raced else None
 
     def pause_after(self, error: Exception) -> float:
@@ -380,11 +382,14 @@ class AsyncHost:
             if tx._link.needs_ids_early or tx._link.is_backed_up():
                 await tx._prove_id()
             try:
-                yield tx
+                with entered(scope := Scope(self.socket)):
+                    yield tx
+                scope.ensure_none_refused()
             except Exception as error:
                 await tx._confirm_grounds(error)
                 raise
             await tx._finish()
+            scope.has_committed = not tx._is_handed_over
         finally:
             tx._drop()
 

@@ -1,23 +1,25 @@
 """What the helpers for frameworks share: one call's work on a connection to `amalgam postgres`."""
 
 import hashlib
+import os
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from typing import ClassVar, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 from ._errors import Rejected, Vetoed, describe
 from ._native import raise_for_status
+from ._scope import Scope
 
 T = TypeVar("T")
 
-LOGIN_OPTION = "-c amalgam.unjoined_writes=refused"
 #: It matches no run that had a response.
 NO_DIGEST = "none"
 
 #: As long as a transaction's default deadline, after which its owner tries again.
 _RESTART_PATIENCE_S = 10.0
+_LOGIN_OPTION = "-c amalgam.unjoined_writes=refused"
 _BAD_TOKEN = "22023"
 _STARTING = "57P03"
 
@@ -35,6 +37,8 @@ class SqlCall(ABC):
         self._why_no_success: str | None = self.complaints[0]
         self._has_block = False
         self._depth = 0
+        #: The framework's helper enters it. The owner may try again, and so repeat the call.
+        self.scope = Scope(is_repeated=True)
 
     @abstractmethod
     def commit(self) -> None:
@@ -78,6 +82,7 @@ class SqlCall(ABC):
         else:
             if self._why_no_success:
                 raise Vetoed(self._why_no_success)
+            self.scope.ensure_none_refused()
         whole = hashlib.blake2b(repr((status, head)).encode())
         whole.update(body)
         digest = self._ask("SELECT amalgam_digest(%s)", whole.hexdigest())
@@ -94,6 +99,7 @@ class SqlCall(ABC):
                 self.reject()
             raise
         try:
+            self.scope.ensure_none_refused()
             self.commit()
         except Vetoed as veto:
             self.veto(describe(veto))
@@ -105,6 +111,25 @@ class SqlCall(ABC):
         text = f"convert_from(decode('{why.encode(errors='replace').hex()}', 'hex'), 'UTF8')"
         with suppress(*self.errors):
             self._ask(f"DO $$ BEGIN RAISE EXCEPTION USING MESSAGE = {text}; END $$")
+
+
+def joining_options(parameters: Mapping[str, Any]) -> str:
+    """The `options` that libpq would use with these parameters, and the one that declares joins.
+
+    Any `options` that it is given replace those of a service file and of `PGOPTIONS`.
+    """
+    options, service = parameters.get("options"), parameters.get("service")
+    if options is None and (service := service or os.environ.get("PGSERVICE")):
+        from psycopg import conninfo, pq
+
+        # libpq reads the service file first, and then stops at this mode without connecting.
+        address = conninfo.make_conninfo(service=service, sslmode="none")
+        attempt = pq.PGconn.connect_start(address.encode())
+        options = next(it.val or b"" for it in attempt.info if it.keyword == b"options").decode()
+        attempt.finish()
+    elif options is None:
+        options = os.environ.get("PGOPTIONS", "")
+    return f"{options} {_LOGIN_OPTION}"
 
 
 def patiently(join: Callable[[], T]) -> T:

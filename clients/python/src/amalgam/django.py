@@ -1,7 +1,7 @@
 """Joins Django's requests to their callers' transactions, through `amalgam postgres`.
 
 Django takes the `COMMIT` that ends a join for the real one, although the transaction's owner has
-yet to decide. So `on_commit` hooks are held here until the outcome is known. See docs/django.md.
+yet to decide. So `on_commit` hooks are held until the outcome is known. See docs/django.md.
 """
 
 import functools
@@ -19,24 +19,25 @@ from django.db import Error as DatabaseError
 from django.http import HttpRequest, HttpResponse, HttpResponseBase, StreamingHttpResponse
 from django.utils.cache import add_never_cache_headers
 
-from ._blocking import Host
 from ._bodies import Held
 from ._django_caches import without_cached_pages
+from ._django_guard import note_joining
+from ._django_hooks import ask, commit_and_hold_hooks
 from ._django_rollbacks import Rollbacks
-from ._errors import Disconnected, Vetoed, describe
-from ._hooks import after_commit, ensure_reachable
-from ._sql_call import LOGIN_OPTION, NO_DIGEST, SqlCall, patiently, status_for
+from ._errors import Vetoed, describe
+from ._hooks import delay_sigterm
+from ._scope import entered
+from ._sql_call import NO_DIGEST, SqlCall, joining_options, patiently, status_for
 from ._token import DIGEST_HEADER, HELLO_PREFIX, RECEIPT_HEADER, TOKEN_HEADER
 
 __all__ = ["Join", "join", "joined"]
 
 View = TypeVar("View", bound=Callable[..., Any])
 
-#: How long hooks wait for their transaction's outcome.
-_PATIENCE_S = 24 * 3600.0
-
 _logger = logging.getLogger("amalgam")
 _current: ContextVar["_Part | None"] = ContextVar("amalgam_django", default=None)
+
+delay_sigterm()
 
 
 class Join:
@@ -140,33 +141,18 @@ class _Part(SqlCall):
             self._rollbacks.note_return()
 
     def commit(self) -> None:
-        connection = self._connection
         if loss := self._rollbacks.loss():
             raise Vetoed(loss)
-        if hooks := [(hook, is_robust) for _, hook, is_robust in connection.run_on_commit]:
-            host = _host(getattr(settings, "AMALGAM_SOCKET", None))
-            try:
-                ensure_reachable(host)
-            except Disconnected as error:
-                raise Vetoed(f"`on_commit` needs the daemon: set AMALGAM_SOCKET. {error}") from None
-            # The outcome of a transaction that only reads is "no effect", even if it commits.
-            # This is a write that needs no table, and takes no lock.
-            self._ask("SELECT pg_logical_emit_message(true, 'amalgam', '')::text")
+        connection = self._connection
         with connection.wrap_database_errors:
-            connection.connection.commit()
-        if hooks:
-            names = ", ".join(getattr(it, "__qualname__", repr(it)) for it, _ in hooks)
-            after_commit(host, self._txn, names, functools.partial(_run_hooks, hooks))
+            commit_and_hold_hooks(connection, self._txn, connection.connection.commit)
 
     def reject(self) -> None:
         with self._connection.wrap_database_errors:
             self._connection.connection.rollback()
 
     def _ask(self, query: str, *values: str) -> str:
-        """Past Django, which would log the token, and refuses any query after `set_rollback`."""
-        with self._connection.wrap_database_errors, self._connection.connection.cursor() as cursor:
-            cursor.execute(query, values or None)
-            return str(cursor.fetchone()[0])
+        return ask(self._connection, query, *values)
 
 
 @contextmanager
@@ -176,39 +162,28 @@ def _joining(token: str) -> Iterator[_Part]:
     own = connections[alias]
     # A pool is shared by its alias, and its connections have not declared that they join.
     options = {name: it for name, it in own.settings_dict["OPTIONS"].items() if name != "pool"}
-    options["options"] = f"{options.get('options', '')} {LOGIN_OPTION}"
+    options["options"] = joining_options(options)
+    if own.timezone_name:
+        # Django would otherwise set it before the join, in a transaction that may abort.
+        options["options"] += f" -c TimeZone={own.timezone_name}"
     connection = type(own)({**own.settings_dict, "OPTIONS": options}, alias)
+    note_joining(connection)
     with ExitStack() as stack:
         connections[alias] = connection
         stack.callback(connections.__setitem__, alias, own)
         stack.callback(connection.close)
         patiently(connection.ensure_connection)
+        # A receiver of `connection_created` may have added some of them already.
+        added = connection.execute_wrappers
+        added[:0] = [it for it in own.execute_wrappers if it not in added]
         stack.enter_context(transaction.atomic(alias))
         # `_Part` ends the call. Django itself must neither commit nor run a hook.
         stack.callback(setattr, connection, "needs_rollback", True)
         stack.enter_context(without_cached_pages())
         part = _Part(connection, token)
         stack.callback(_current.reset, _current.set(part))
+        stack.enter_context(entered(part.scope))
         yield part
-
-
-@functools.cache
-def _host(socket: str | None) -> Host:
-    return Host(socket, patience=_PATIENCE_S)
-
-
-def _run_hooks(hooks: list[tuple[Callable[[], object], bool]]) -> None:
-    """As in Django, a hook that fails stops the later ones, unless it is `robust`."""
-    try:
-        for hook, is_robust in hooks:
-            try:
-                hook()
-            except Exception:
-                _logger.exception("a commit hook has failed")
-                if not is_robust:
-                    return
-    finally:
-        connections.close_all()
 
 
 def _with_whole_body(response: Any) -> Any:

@@ -5,17 +5,25 @@ See docs/flask.md.
 
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
+from contextvars import ContextVar
 from typing import Any
 
-from sqlalchemy import URL, Connection, create_engine, make_url
+from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, create_engine
 from sqlalchemy.exc import SQLAlchemyError
 from sqlalchemy.orm import Session
 
 from ._errors import Refused
-from ._sql_call import LOGIN_OPTION, SqlCall, patiently
+from ._hooks import HeldHooks, delay_sigterm
+from ._scope import entered
+from ._sql_call import SqlCall, joining_options, patiently
+from ._sqlalchemy_guard import HeldListeners, note_join
 from .wsgi import _call_of
 
 __all__ = ["Database"]
+
+_is_joining = ContextVar("amalgam_sqlalchemy", default=False)
+
+delay_sigterm()
 
 
 class Database:
@@ -25,15 +33,9 @@ class Database:
         # The ping replaces a connection that a restart of the proxy has closed. And an insert of
         # several rows would be an `INSERT .. SELECT`, which locks whole tables.
         options = {"pool_pre_ping": True, "use_insertmanyvalues": False} | options
-        #: For work that joins nothing, such as migrations and jobs.
+        #: Its own connections join nothing. Its listeners and options apply to joined ones too.
         self.engine = create_engine(url, **options)
-        arguments = dict(options.pop("connect_args", {}))
-        own = arguments.get("options", make_url(url).query.get("options", ""))
-        arguments["options"] = f"{own} {LOGIN_OPTION}"
-        # A request that waited for the pool could close a cycle that no detector sees.
-        if "poolclass" not in options:
-            options |= {"max_overflow": -1}
-        self._joining = create_engine(url, connect_args=arguments, **options)
+        self._joining = _JoiningPool(self.engine)
 
     @contextmanager
     def session(self, environ: Mapping[str, Any]) -> Iterator[Session]:
@@ -46,7 +48,7 @@ class Database:
                 yield session
                 session.commit()
             return
-        if not isinstance(call, _Call) or call.connection.engine is not self._joining:
+        if not isinstance(call, _Call) or call.connection.engine is not self.engine:
             raise Refused("this request has joined another database: give this one to `Join`")
         with call.block(), call.session() as session:
             yield session
@@ -69,8 +71,44 @@ class Database:
                 return _Call(connection, token), stack.pop_all()
 
         call, stack = patiently(join)
-        with stack:
+        with stack, entered(call.scope):
             yield call
+
+
+class _JoiningPool:
+    """A second pool of one engine, whose connections declare at their login that they join."""
+
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+        self._model, self._pool = engine.pool, _twin_of(engine.pool)
+        connect = engine.dialect.connect
+
+        def log_in(*args: Any, **parameters: Any) -> Any:
+            if _is_joining.get():
+                parameters["options"] = joining_options(parameters)
+            return connect(*args, **parameters)
+
+        engine.dialect.connect = log_in  # type: ignore[method-assign]
+
+    def connect(self) -> Connection:
+        if (model := self._engine.pool) is not self._model:
+            # After `engine.dispose`. The old connections are not closed: they may be a parent's.
+            self._model, self._pool = model, _twin_of(model)
+        token = _is_joining.set(True)
+        try:
+            pooled = self._pool.connect()
+        finally:
+            _is_joining.reset(token)
+        return Connection(self._engine, pooled)
+
+
+def _twin_of(model: Pool) -> Pool:
+    pool = model.recreate()
+    pool.dispatch = model.dispatch  # So that it has the listeners that are added later, too.
+    if isinstance(pool, QueuePool):
+        # A request that waited for the pool could close a cycle that no detector sees.
+        pool._max_overflow = -1
+    return pool
 
 
 class _Call(SqlCall):
@@ -82,10 +120,14 @@ class _Call(SqlCall):
 
     def __init__(self, connection: Connection, token: str) -> None:
         self.errors = (SQLAlchemyError, connection.dialect.loaded_dbapi.Error)
-        self.connection, self._transaction = connection, connection.begin()
+        self.connection = connection
+        self._listeners: list[HeldListeners] = []
         # SQLAlchemy would replace one that has failed, and the new one would not have joined.
         self._own = connection.connection
         super().__init__(token)
+        # After the join, which must come before any query of a "begin" listener.
+        self._transaction = connection.get_transaction() or connection.begin()
+        note_join(connection)
 
     @contextmanager
     def session(self) -> Iterator[Session]:
@@ -93,11 +135,22 @@ class _Call(SqlCall):
         with Session(
             self.connection, join_transaction_mode="create_savepoint", expire_on_commit=False
         ) as session:
+            self._listeners.append(HeldListeners(session))
             yield session
             session.commit()
 
     def commit(self) -> None:
+        if not (due := [it for it in self._listeners if it.is_due and it.held]):
+            self._transaction.commit()
+            return
+
+        def run() -> None:
+            for it in due:
+                it.held(it.session)
+
+        hooks = HeldHooks(None, self._txn, [hook for it in due for hook in it.held], self._ask)
         self._transaction.commit()
+        hooks.after_commit(run)
 
     def reject(self) -> None:
         self._transaction.rollback()

@@ -34,6 +34,8 @@ const REPORTED: [&str; 12] = [
     "standard_conforming_strings",
     "TimeZone",
 ];
+/// Drivers are told this too. By it the Python package knows which connections lead to a proxy.
+const PROXY: &str = "amalgam.proxy";
 pub const READS: &str = "amalgam.reads";
 pub const UNJOINED_WRITES: &str = "amalgam.unjoined_writes";
 const STRINGS: &str = "standard_conforming_strings";
@@ -306,9 +308,10 @@ impl Variables {
 
     /// The reported settings that have changed since this was last called.
     pub fn news(&mut self) -> Vec<(&'static str, String)> {
-        let all = REPORTED.into_iter().zip(&self.current.reported);
-        let news = all.filter(|(name, value)| self.told.get(name) != Some(value));
-        let news = Vec::from_iter(news.map(|(name, value)| (name, value.clone())));
+        let all = REPORTED.into_iter().zip(self.current.reported.iter().map(String::as_str));
+        let all = all.chain([(PROXY, "on")]);
+        let news = all.filter(|(name, value)| self.told.get(name).is_none_or(|it| it != value));
+        let news = Vec::from_iter(news.map(|(name, value)| (name, value.to_owned())));
         self.told.extend(news.clone());
         news
     }

@@ -22,6 +22,7 @@ from .._errors import (
 from .._id import TxnId, id_from_wire, id_to_wire
 from .._link import Link, answer, within_limit
 from .._native import expects_digest, rejection_for
+from .._scope import Scope, entered
 from .._wire import local_pb2 as local
 from .._wire import txn_pb2
 from ._call import Call
@@ -183,7 +184,9 @@ class Handlers(abc.ABC):
                 if self._endings:
                     await self._await_endings()
                 self._watch(call)
-                outcome = await work()
+                with entered(Scope(is_repeated=True, is_handler=True)) as scope:
+                    outcome = await work()
+                scope.ensure_none_refused()
                 await call._veto_unawaited()
         except (Exception, asyncio.CancelledError) as error:
             if not call._has_ended:

@@ -23,6 +23,7 @@ from typing import Any
 
 from .._errors import Vetoed
 from .._lineage import parent_of
+from .._scope import Scope
 from ._call import Call
 from ._queues import Item, Workers
 
@@ -274,5 +275,5 @@ def _is_agent(frame: FrameType) -> bool:
     """The search must not go on past the event loop, to the code that runs that."""
     module = frame.f_globals.get("__name__")
     is_loop = module in ("asyncio.events", "asyncio.runners")
-    is_wrapper = module in (__name__, parent_of.__module__)
+    is_wrapper = module in (__name__, parent_of.__module__, Scope.__module__)
     return is_wrapper or (_package_of(frame) in _AGENTS and not is_loop)
