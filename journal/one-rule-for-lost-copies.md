@@ -17,7 +17,7 @@ A consent lifts every earlier doubt, by the order of the decrees. It also makes 
 ## Options
 - **Compare numbers, as before.** A doubt was "copy N is outdated", and a consent "after copy M". A removed host can hold N > M, and then the consent never covered the doubt. The order of the decrees has no such gap.
 - **Make the last resort a decree.** A host that was down would still have to hear of it before it claims, and stored maps would need the old test too. An answer comes from the very group that was founded anew, so it cannot be missed.
-- **Let cuts pass over removed hosts.** That is wrong for a service that was removed with its only host, and for a rescue in which a removed host has the newest copy that is left.
+- **Let cuts pass over removed hosts.** That is wrong for a service that was removed with its only host, and for a rescue in which a removed host has the newest copy that is left. `restore --service` does it only after a consent, for the sake of older cuts.
 - **Carry the count of changes through a restore.** Cuts of 0.4.0 lack it. The highest number is in every cut already.
 - **Let a service that has run through a last resort lift its own doubt.** It has lost nothing, so that would be safe. But it needs a record in the copy, and the manual promises the wait. Not built.
 

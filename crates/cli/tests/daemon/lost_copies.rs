@@ -52,15 +52,18 @@ fn a_service_in_doubt_is_not_moved_and_runs_on() {
 
 #[test]
 fn a_service_that_has_opened_with_an_old_copy_outranks_a_removed_hosts_later_one() {
-    let cluster = Fixture::plain(9);
+    restore_a_service_that_has_opened_with_an_old_copy(&Fixture::plain(9));
+}
+
+pub fn restore_a_service_that_has_opened_with_an_old_copy(cluster: &Fixture) {
     let directory = cluster.directory();
-    let _stopped = leave_a_copy_on_host_1(&cluster);
+    let _stopped = leave_a_copy_on_host_1(cluster);
     run(directory, "service add money --is billing@7 --standby 1,2 --dir .");
     run(directory, "service move money --to 2 --dir .");
     let _keeps_its_copy = cluster.apply(Fault::KillService(0), &[2]).unwrap();
-    await_server(&cluster, 7, "billing", true);
+    await_server(cluster, 7, "billing", true);
     fleet(directory, "remove 2 --yes");
-    lose_second_copyset(&cluster);
+    lose_second_copyset(cluster);
     run(directory, "service move money --to 7 --accept-data-loss --dir .");
     run(directory, "backup --to vault --dir .");
     let restore = "restore vault --service money --as back --onto 0 --dir .";

@@ -63,7 +63,24 @@ impl<'a> Cut<'a> {
             .into_iter()
             .chain(plain)
             .filter(|&(host, server)| self.ledgers.has_newest(host, server));
-        found.map(|(host, server)| (host, server.into())).collect()
+        found
+            .map(|(host, server)| (self.successor(host, server).unwrap_or(host), server.into()))
+            .collect()
+    }
+
+    /// The host whose copy has gone on since the operator gave up that of this removed host. In a cut of 0.4.0
+    /// it may have the lower number.
+    fn successor(&self, host: HostId, server: &str) -> Option<HostId> {
+        let is_present = |host: &HostId| !self.manifest.hosts[*host as usize].is_removed;
+        let first = self.ledgers.0[&host].copy(server).filter(|_| !is_present(&host))?.first;
+        let mut services = Service::all(&self.manifest.services).into_iter();
+        let service = services.find(|it| it.server == server && it.first == first)?;
+        let given_up_after =
+            service.given_up_after.filter(|_| service.candidates.iter().any(is_present))?;
+        let copy_on = |&host: &HostId| Some((host, self.ledgers.0.get(&host)?.copy(server)?));
+        let copies = service.hosts.iter().filter(|it| is_present(it)).filter_map(copy_on);
+        let (host, copy) = copies.max_by_key(|(_, it)| it.number)?;
+        (copy.is_whole && copy.number >= given_up_after).then_some(host)
     }
 
     /// False if this server was open to every client at the cut.

@@ -69,3 +69,12 @@ fn a_busy_fleet_rolls_from_the_last_release_beside_that_ones_programs() {
         assert_eq!(ask(&new, 1, "shelf", "turn"), turn);
     }
 }
+
+#[test]
+#[ignore = "scripts/test runs it, with the last release"]
+fn a_cut_of_the_last_release_gives_the_copy_that_has_gone_on_and_not_a_removed_hosts() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster =
+        Release::named_by("AMALGAM_LAST").found_with(directory.path(), "--replicas 4 --dir .", "");
+    crate::lost_copies::restore_a_service_that_has_opened_with_an_old_copy(&cluster);
+}
