@@ -6,3 +6,4 @@
 | `PostgresPoolTest.tableThatTheProxyMayWriteIndirectlyIsVetoed` | Three more ways must be vetoed | [The one list of dynamic SQL](bugs/java-text-hides-a-commit.md) |
 | `JtaTest`, the test of a statement that is kept after its transaction | The setting that must not reach the next user is a network timeout, and no longer a weaker level | That level is now refused |
 | `UnseenWaitTest`, all three | They demand `deadlock`, and are no longer expected to fail. The victim has 20 s in place of 8, since it no longer has to run out | [They asserted a bug](bugs/java-pool-misses-rare-waits.md) |
+| `CrashTest.ownerFindsOutTheOutcomeIfItsDaemonDiesInTheCommit` | It expects the SDK's new words, with the transaction's id | The SDK's message has changed, and its reason has not |

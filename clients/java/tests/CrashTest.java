@@ -88,6 +88,7 @@ public class CrashTest extends Fixture {
     var restart = new FutureTask<>(() -> Rig.startDaemon(0));
     manager.begin();
     addToBoth(cell);
+    final var id = amalgam.current().id();
     onceAt(
         "after-prepare",
         point -> {
@@ -95,7 +96,8 @@ public class CrashTest extends Fixture {
           new Thread(restart).start();
         });
     var error = assertThrows(RollbackException.class, manager::commit);
-    assertEquals("aborted (failure): the host failed during the commit", error.getMessage());
+    var why = "aborted (failure): the host failed while it committed %s, which has had no effect";
+    assertEquals(why.formatted(id), error.getMessage());
     restart.get();
     assertEquals("0 0", Rig.both(cell));
     assertEquals("1", amalgam.transact(txn -> addToBoth(cell)));
