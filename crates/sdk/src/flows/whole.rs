@@ -35,7 +35,8 @@ impl WholeServer {
         timeout_ms: Option<u32>,
     ) {
         self.origins.insert(call, origin);
-        self.order.begin(call.0, call.1, parent, timeout_ms);
+        // In a cycle with a wait for a lock, this wait must end first, since only its veto is retried in turns.
+        self.order.begin(call.0, call.1, parent, timeout_ms.map(|it| it - it / 10));
     }
 
     /// Whether its handler may start.
