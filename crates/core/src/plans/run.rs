@@ -216,6 +216,9 @@ impl Run {
             let is_plan_proved = Some(matches!(answer, Answer::Reply(_)));
             out.notify(self.owner, Begun { tag: self.begin_tag, is_plan_proved, ..self.begun });
             self.exchange = Exchange::HasId;
+            if matches!(self.stage, Stage::Last | Stage::Commit) {
+                self.shorten_deadline(steps);
+            }
         } else {
             self.outstanding -= 1;
         }
@@ -250,7 +253,7 @@ impl Run {
                         out.count("plans_repeated");
                         self.reply_bytes = saved.iter().map(Bytes::len).sum();
                         (self.replies, self.stage) = (saved, Stage::Commit);
-                        self.push(Step::ShortenDeadline(self.txn()), steps);
+                        self.shorten_deadline(steps);
                     }
                     Err(KeyError::Rejected(why)) => {
                         self.is_key_rejected = true;
@@ -306,7 +309,7 @@ impl Run {
                 Stage::Call(until)
             }
             Stage::Call(_) => {
-                self.push(Step::ShortenDeadline(self.txn()), steps);
+                self.shorten_deadline(steps);
                 if self.last.is_some() { Stage::Last } else { Stage::Keep }
             }
             // All who come after it at the hot lock would wait for its owner.
@@ -332,6 +335,13 @@ impl Run {
             Stage::Commit | Stage::Failing | Stage::Aborted(_) | Stage::Ending => return false,
         };
         true
+    }
+
+    /// Until its id is proved it waits for its own replicas, and nobody else is late.
+    fn shorten_deadline(&self, steps: &mut Steps) {
+        if self.exchange != Exchange::AwaitsId {
+            self.push(Step::ShortenDeadline(self.txn()), steps);
+        }
     }
 
     fn take_call(&mut self, place: usize) -> Call {
