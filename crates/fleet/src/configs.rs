@@ -21,11 +21,8 @@ use toml::Value;
 use super::Fleet;
 use amalgam_daemon::{
     Address,
-    setup::{Found, Options, Traces, latest_loaded, options::Consensus},
+    setup::{Found, LISTS_SINCE, Options, Traces, latest_loaded, options::Consensus},
 };
-
-/// The protocol of the first release that had lists of callers.
-const LISTS_SINCE: u32 = 12;
 
 /// By host, with the text that they come from.
 type Configs = BTreeMap<HostId, (Options, String)>;
@@ -140,7 +137,6 @@ impl Fleet {
         let replies =
             self.tell(guardians.map(|it| (it, Some(ReadWardConfig { ward: host }.into()))));
         let files = Vec::from_iter(replies.into_values().filter_map(|it| it.ok()?.answer.remark));
-        // Each release that has lists of callers gives its guardians its config.
         let may_have_lists = !files.is_empty() || self.protocol() >= LISTS_SINCE;
         let mut traces = Traces {
             copies: self.kept_configs(host).collect(),

@@ -14,6 +14,10 @@ use super::{Options, host_name};
 /// A config's options, and in words where they come from and what they lack.
 pub type Found = (Options, String);
 
+/// The protocol of the first release that had lists of callers. Such a release gives its guardians its config. So in a
+/// fleet with an earlier protocol, a host of which they have none has had no list.
+pub const LISTS_SINCE: u32 = 12;
+
 const LISTS: &str = "access.calls.";
 const UNKNOWN: &str = "access.calls_are_unknown";
 

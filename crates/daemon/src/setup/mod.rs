@@ -29,7 +29,7 @@ pub use authority::LINEAGE_MAX;
 pub use authority::VALID_DAYS_DEFAULT;
 pub use choices::{Assignment, Choices};
 pub(crate) use last_config::ward_config_name;
-pub use last_config::{Found, Traces, latest_loaded, name_changes};
+pub use last_config::{Found, LISTS_SINCE, Traces, latest_loaded, name_changes};
 pub use layout::Layout;
 pub(crate) use layout::host_name;
 pub use options::Options;

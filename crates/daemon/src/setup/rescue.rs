@@ -19,8 +19,8 @@ use amalgam_wire::{
 use anyhow::{Context, Result, ensure};
 
 use super::{
-    Found, Layout, Options, Site, Traces, VALID_DAYS_DEFAULT, disks::Disks, draft, equip,
-    host_name, latest_loaded, make_authority, name_changes, options::Consensus,
+    Found, LISTS_SINCE, Layout, Options, Site, Traces, VALID_DAYS_DEFAULT, disks::Disks, draft,
+    equip, host_name, latest_loaded, make_authority, name_changes, options::Consensus,
 };
 use crate::{Cluster, HostConfig, Member, certificate, clock};
 
@@ -261,9 +261,10 @@ impl<L: Logs> Remains<L> {
                 let neighbours = neighbours.map(|other| &new.hosts[other as usize].address);
                 Ok(Consensus::of(others, address, neighbours).into_options())
             };
-            traces.has_other_users = known.values().any(Options::has_access);
+            let may_have_lists = L::IS_BACKUP || self.cluster.active_protocol() >= LISTS_SINCE;
+            traces.has_other_users = may_have_lists && known.values().any(Options::has_access);
             // With an empty directory of configs, the operator has asked for the defaults.
-            traces.has_log &= !known.is_empty();
+            traces.has_log &= may_have_lists && !known.is_empty();
             let (options, account) = traces.into_config(shared)?;
             let options = if known.contains_key(&host) { moved(host, options) } else { options };
             all.insert(host, (options, account));
