@@ -33,5 +33,5 @@ At first we only stretched the intervals of the look. That lowered its share, an
 Links that are passed over wait in a queue of our own. Handing them back to epoll would put the link that was just read ahead of them again. No kind of message goes first.
 
 ## What is left
-Stopping a branch cannot be put off: its handlers must stop before the commit that follows the news reaches their store. So that part of one event is still done in one turn, for every branch that it concerns.
+Stopping a branch cannot be put off: its handlers must stop before the commit that follows the news reaches their store. So that part of one event is [still done in one turn](bugs/crowd-is-stopped-in-one-turn.md), for every branch that it concerns.
 A few events still scan, and come only once for each term or fence: the loss of the lead, the end of a fence, and a log that hangs.

@@ -30,5 +30,7 @@ Those must back off before any detector can be in time. The sweeps' own repeats 
 That lets the jam end, but no sooner than 15 s after the burst. The herd's own packets take over a second, so peers count as down, and members abort as `failure`. After that most packets are the replicas' appends, polls and campaigns,
 which repeat every 320 to 500 ms however long an answer takes. With 24 hosts on 3,000 packets a second, nothing had committed again 20 s after such a burst. Left to try: to hold those repeats back by the same count of pings.
 
+Appends now [go again only after a loss](../one-pager.md). The test still breaks none of its 80 cycles in time. Polls and campaigns repeat as before.
+
 ## Tests
 `cycles_are_broken_in_time_when_many_times_what_the_network_carries_comes_at_once` is expected to fail. `decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network` has passed, in all 40 seeds, since the commit was rebuilt.

@@ -8,7 +8,7 @@ Found by independent checks.
 ## How it showed
 | trigger | before | now |
 | --- | --- | --- |
-| A restart on 20 Mbit/s, lacking 70 MB | closed for as long as it was watched | stays open, and receives 69 to 72 MB |
+| A restart on 20 Mbit/s, lacking 70 MB | closed for as long as it was watched | stays open, and receives 68 to 72 MB |
 | A restart on 15 Mbit/s, with ledgers of over 1 MB | no copy ever arrived | caught up within 12 s |
 | A steady load of 39 Mbit/s on a link of 100, and one round of checkpoints | closed for good, with 1.8 GB received for 100 MB | stays open, and is level after 20 s |
 | A power loss just after 750 commits, on 20 Mbit/s | its store opened after 16 to 42 s, and 38 MB came for 2.3 | 1 s, and 2 MB |

@@ -166,3 +166,15 @@ fn update_in(message: &mut Message) -> Option<&mut NewsUpdate> {
         other => other.news_mut()?.as_mut(),
     }
 }
+
+// Known issue: journal/bugs/crowd-is-stopped-in-one-turn.md
+#[test]
+#[should_panic(expected = "stands: crowd-is-stopped-in-one-turn")]
+fn a_server_that_dies_under_a_crowd_takes_no_long_turn() {
+    let mut crowd = Crowd::of(CROWDS[2]);
+    let (now, lost) = (crowd.stage.now, Input::Disconnected(crowd.stores[0].session));
+    let steps = crowd.steps_of(|it| it.host(1).handle(now, lost));
+    crowd.stage.pass_ms(1);
+    assert_eq!(crowd.stage.status(2).transactions, CROWDS[2] / 2);
+    assert!(steps < 10_000, "stands: crowd-is-stopped-in-one-turn");
+}
