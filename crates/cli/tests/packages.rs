@@ -53,7 +53,7 @@ async fn rust_sdk_installs_from_crates_and_from_git() {
     let outside = Outside::new("guide.md", "rust,no_run").await;
     outside.0.call(1, "inventory", "add tea 100").await;
     let from_crates = r#"
-        crates="sdk wire planted tower postgres"
+        crates="sdk wire planted tower sql postgres"
         (cd clone && cargo package -q --no-verify --exclude-lockfile $(printf -- '-p amalgam-%s ' $crates))
         rm -rf clone
         printf 'amalgam-sdk = "%s"\n[patch.crates-io]\n' $VERSION >> port/Cargo.toml
