@@ -63,4 +63,4 @@ Since then the search asks only those who may have the row: their keys or tables
 
 Readers behind one writer could take every connection, and none was turned away. Now a reader counts in a row's queue while another transaction has that row exclusively. The test is `readers_that_can_yield_are_turned_away_from_a_long_queue_for_a_row`, which was the expected failure.
 
-Only the audit shows the thrashing itself, and its scenario has not been run since on a machine that was quiet enough to judge it. So this stays open.
+The audit's scenario then passed with seeds 21 and 22, in a debug build on four cores of a busy machine. But it has passed on quiet cores before, and a queue of statements that name no key still refuses nobody. So this stays open, and `unkeyed_writers_that_can_yield_are_turned_away_from_a_long_queue` is expected to fail.

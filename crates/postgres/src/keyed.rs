@@ -109,9 +109,14 @@ impl Rows {
 
     /// Whether it shares every row on which the other has any lock.
     pub fn shares_all_of(&self, other: &Self) -> bool {
-        let (rows, size) = (other.shared(), lock(&other.reach).size());
-        let has_no_others = size == Some(rows.len() as u64) && lock(&other.written).is_empty();
-        has_no_others && !rows.is_empty() && rows.iter().all(|it| self.shares(it))
+        let rows = other.shared();
+        other.are_all_shared_by_keys() && !rows.is_empty() && rows.iter().all(|it| self.shares(it))
+    }
+
+    /// Whether it has no lock but on the rows that are [`Self::shared`].
+    pub fn are_all_shared_by_keys(&self) -> bool {
+        let count = self.shared().len() as u64;
+        lock(&self.reach).size() == Some(count) && lock(&self.written).is_empty()
     }
 
     pub fn note_stall(&self, activity: Activity, rows: HashSet<String>, is_sure: bool) {

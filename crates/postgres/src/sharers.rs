@@ -85,17 +85,8 @@ impl Search {
         }
     }
 
-    pub fn age(&self) -> Duration {
-        self.began.elapsed()
-    }
-
     pub fn lacks_row(&self) -> bool {
         self.lacks_row
-    }
-
-    /// False if it will get no answer from this part.
-    pub fn can_ask(&self, part: &Part) -> bool {
-        !self.lacks_row && part.activity().busy_since.is_none_or(|it| it.elapsed() < DELAY)
     }
 
     pub fn has_found(&self, part: &Part) -> bool {

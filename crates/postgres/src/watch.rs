@@ -254,15 +254,6 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         bypassers = Bypassers::read(adapter, &Vec::from_iter(before.keys().copied())).await?;
     }
     let searches = search_sharers(adapter, &before).await;
-    for (pid, pids, _) in &rows {
-        let part_at = |pid: &i32| before.get(pid).map(|it| &it.0);
-        if let Some((waiter, stance)) = before.get(pid)
-            && let Some(search) = searches.get(stance)
-            && let Some(first) = pids.first().and_then(|pid| Some((*pid, part_at(pid)?)))
-        {
-            suspects::find(adapter, [(*pid, waiter), first], search, part_at).await?;
-        }
-    }
     let after = read_stances(adapter).await?;
     // A part has one backend, once, so it had that between the readings too.
     let part_at = |pid: &i32| {
@@ -280,6 +271,9 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         if let Some(search) = searches.get(&waiter.1) {
             let others =
                 before.keys().filter(|it| **it != pid && !pids.contains(it)).filter_map(part_at);
+            if let Some(first) = first {
+                suspects::find((&waiter.0, waiter.1.activity), first, search, others.clone());
+            }
             blockers.extend(others.filter(|it| {
                 search.has_found(it)
                     || first.is_some_and(|first| it.rows.shares_all_of(&first.rows))

@@ -84,9 +84,8 @@ async fn an_outside_row_that_is_seen_without_a_lock_aborts_its_reader() {
     }
 }
 
-// Known issue: journal/bugs/postgres-outside-row-comes-and-goes.md
 #[tokio::test]
-#[should_panic(expected = "it counted a row that it never locked")]
+#[should_panic(expected = "stands: postgres-outside-row-comes-and-goes")]
 async fn an_outside_row_that_comes_and_goes_within_one_statement_is_not_counted() {
     let fleet = Fleet::start(2).await;
     let schema = "CREATE INDEX ON cells (n); CREATE FUNCTION pause(bigint) RETURNS bigint IMMUTABLE LANGUAGE plpgsql
@@ -102,7 +101,7 @@ async fn an_outside_row_that_comes_and_goes_within_one_statement_is_not_counted(
     };
     let read = "SELECT pause(count(*))::text FROM cells WHERE n = 0";
     let seen = read_beside_an_outside_row(&fleet, read, remove).await;
-    assert_ne!(seen.as_deref(), Ok("11"), "it counted a row that it never locked");
+    assert_ne!(seen.as_deref(), Ok("11"), "stands: postgres-outside-row-comes-and-goes");
 }
 
 #[tokio::test]
