@@ -154,6 +154,21 @@ fn a_plan_whose_owner_is_busy_frees_its_locks_within_five_seconds_of_its_last_re
 }
 
 #[test]
+fn a_plan_whose_calls_reply_before_its_id_is_proved_still_waits_only_briefly_for_its_owner() {
+    let (mut stage, owner, _) = start();
+    stage.lose(|from, _, _| from == 0);
+    let plan = Some(Plan::default().into());
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, plan, ..Begin::default() });
+    assert_eq!(stage.next(owner), None);
+    stage.deliver_lost();
+    let txn = proved_id(&mut stage, owner);
+    stage.pass_ms(4000);
+    stage.ask(owner, Commit { tag: 2, txn });
+    hears!(stage, owner, PlanReport);
+    assert_eq!(stage.finished(owner), Err(Reason::Timeout));
+}
+
+#[test]
 fn a_plan_whose_key_cannot_be_saved_aborts_within_five_seconds_of_its_last_reply() {
     let (mut stage, owner, [store, keys]) = start();
     let key = PlanKey { host: 7, store: "store".into(), key: "k".into(), ..PlanKey::default() };

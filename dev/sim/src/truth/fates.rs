@@ -10,6 +10,8 @@ use crate::{actors::Service, dice::ms};
 
 /// No root gives up on votes sooner.
 const VOTES_WAIT_MIN: Duration = ms(1000);
+/// A plan whose owner has its id waits so long for that one's request to commit, once its calls have replied.
+const PLAN_WAIT: Duration = ms(3000);
 
 /// Who shows how a transaction ended.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -274,6 +276,7 @@ impl Truth {
             Reason::Failure => may_have_missed_a_host,
             Reason::Timeout => {
                 self.may_have_passed(attempt.begun_at, attempt.timeout)
+                    || attempt.may_commit && self.may_have_passed(attempt.begun_at, PLAN_WAIT)
                     || attempt
                         .released_at
                         .is_some_and(|asked| self.may_have_passed(asked, VOTES_WAIT_MIN))
