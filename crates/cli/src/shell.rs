@@ -19,6 +19,7 @@ begin                      begin a transaction
 call HOST SERVICE REQUEST  call a service; outside a transaction, in one of its own
 call NAME REQUEST          the same, by a name from `amalgam service add`
 commit, abort              end the transaction
+continue                   go on with it, although a line has failed
 checkpoint                 commit the work so far, and go on with its locks
 hand-over                  give the transaction up, for a token
 take-over TOKEN            own a transaction that was handed over on this host
@@ -27,7 +28,7 @@ services                   list this host's services
 quit                       leave, and abort what is open
 
 REQUEST is the rest of the line, exactly as written. A line that begins with # is a comment.
-A line that fails aborts the open transaction. After that, or a line that is no command, type abort or begin.
+After a line that fails in a transaction, or is no command, no call runs until continue or abort.
 For example: call 0 inventory add tea 100. A service that is called with `help` says what it takes.";
 
 #[derive(clap::Args)]
@@ -47,7 +48,7 @@ pub struct Args {
 struct Shell {
     host: Host,
     open: Option<Transaction>,
-    /// Why the transaction that was to be open is not. The lines that were meant for it must not run alone.
+    /// Why the transaction that was to be open is not, or lacks a line. The later lines must not run without that.
     lost: Option<Error>,
 }
 
@@ -118,7 +119,7 @@ impl Shell {
                     writeln!(stdout(), "{error:#}")?;
                     let may_mean_begin = decode(&bytes).is_err() || error.is::<NotACommand>();
                     // The next lines may be the rest of a paste, however late they come.
-                    if self.open.take().is_some() || may_mean_begin {
+                    if self.open.is_some() || may_mean_begin {
                         self.lost = Some(Error::veto("one of its lines has failed"));
                     }
                 }
@@ -151,7 +152,15 @@ impl Shell {
                 return Ok(stdout().write_all(&[shown, b"\n"].concat())?);
             }
             ["commit"] => self.take_open()?.commit().await.map(|()| "committed".to_owned())?,
-            ["abort"] if self.lost.take().is_some() => "aborted".into(),
+            ["continue"] => {
+                ensure!(self.open.is_some(), "no transaction is open; type abort or begin");
+                self.lost = None;
+                "going on".into()
+            }
+            ["abort"] if self.lost.take().is_some() => {
+                self.open = None;
+                "aborted".into()
+            }
             ["abort"] => self.take_open().map(|_| "aborted".to_owned())?,
             ["checkpoint"] => {
                 self.ensure_none_lost()?;
@@ -214,14 +223,19 @@ impl Shell {
     fn ensure_none_lost(&self) -> Result<()> {
         ensure!(
             self.lost.is_none(),
-            "not run, since an earlier line has failed; type abort or begin"
+            "not run, since {}",
+            match self.open {
+                Some(_) => "an earlier line has failed; type continue or abort",
+                None => "its transaction has failed; type abort or begin",
+            }
         );
         Ok(())
     }
 
     fn take_open(&mut self) -> Result<Transaction> {
+        let open = self.open.take();
         self.lost.take().map_or(Ok(()), Err)?;
-        self.open.take().context("no transaction is open")
+        open.context("no transaction is open")
     }
 }
 

@@ -57,6 +57,8 @@ def perform(shell: Shell, line: str) -> str:
         case ["call", host, service, payload]:
             answer = shell.ask(f"call {host} {service} {bytes.fromhex(payload).decode()}")
             result = "" if answer == "ok" else answer.encode().hex()
+            if answer.startswith(("rejected", "refused")):
+                shell.ask("continue")
         case ["resolve", txn]:
             while (answer := shell.ask(f"outcome {txn}")) == "undecided":
                 time.sleep(0.01)
