@@ -9,6 +9,6 @@ Found by an independent check. It redirected each 4xx to an error page, and kept
 
 **Fix.** [The callee sends its true ending through the daemons](../true-endings.md), and the caller compares the status with that.
 
-**Cost.** A token's secret has 96 random bits, not 128. A hidden rejection is caught only once both ends are upgraded, and through the gateway only if its client gives `status`.
+**Cost.** A token's secret has 96 random bits, not 128. A hidden rejection is caught only once both ends are upgraded.
 
 **Test.** `test_middleware_outside_join_cannot_change_how_a_call_has_ended`, `no_layer_can_change_how_a_call_has_ended` and `recalled_token_vetoes_a_success_for_a_rejected_call`.

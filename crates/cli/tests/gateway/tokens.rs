@@ -45,7 +45,8 @@ async fn recalled_token_vetoes_a_success_for_a_rejected_call() {
     let serving = door.clone();
     tokio::spawn(async move { serving.serve(socket, "far", Durability::Recoverable, obey).await });
     eventually(async || door.is_open()).await;
-    for (status, expected) in [(409, "200"), (200, "409 aborted vetoed")] {
+    let vetoed = "409 aborted vetoed";
+    for (status, expected) in [(Some(409), "200"), (Some(200), vetoed), (None, vetoed)] {
         let txn = gateway.begin(json!({})).await;
         let token = &txn.ok("issue-token", json!({})).await["token"];
         let work = async |_| Err::<(), _>(amalgam::Error::rejected("too few"));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use amalgam::{
-    Caller, Error, Plan, Result,
+    Caller, Error, Plan, Reason, Result,
     ending::{Received, ResponseStatus},
 };
 use serde::{Deserialize, Serialize};
@@ -134,7 +134,7 @@ struct Recall {
     received: bool,
     /// The response's `amalgam-digest` header, if it had one.
     digest: Option<String>,
-    /// The response's HTTP status. The transaction is vetoed if that does not say how the callee's handler has ended.
+    /// The response's HTTP status, by default 200. The transaction is vetoed if that does not say how the callee's handler has ended.
     status: Option<u16>,
     /// With `status`, for gRPC: the response's `grpc-status`.
     grpc_status: Option<u8>,
@@ -151,12 +151,20 @@ async fn recall_token(handle: Handle, Json(it): Json<Recall>) -> Response<Empty>
             .take_token(&it.token)
             .ok_or_else(|| Error::Refused("this handle has no such token".into()))?;
         let grpc_code = it.grpc_status.map(|code| code.to_string());
-        let status = it.status.map(|http| ResponseStatus { http, grpc_code });
+        // Only a client that reports an error is known to have heard of a rejection.
+        let status = Some(ResponseStatus { http: it.status.unwrap_or(200), grpc_code });
         match it.received {
             true => _ = receipt.send(Received { digest: it.digest.unwrap_or_default(), status }),
             false => drop(receipt),
         }
-        recalled.await.map_err(Error::veto)?.map(|()| Empty {})
+        match recalled.await.map_err(Error::veto)? {
+            Err(Error::Aborted(abort))
+                if abort.reason() == Reason::Vetoed && it.status.is_none() =>
+            {
+                Err(Error::veto(format!("{}. `status` is 200 unless you give it", abort.detail)))
+            }
+            recalled => recalled.map(|()| Empty {}),
+        }
     };
     handle.attend(recall).await
 }
