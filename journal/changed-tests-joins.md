@@ -12,3 +12,11 @@
 | `test_a_slow_daemon_thread_changes_nothing_after_its_abort`, `test_a_recoverable_server_starts_over_if_a_thread_outlives_an_abort`, `test_a_thread_that_loops_is_outside_its_transaction` | Replaced by `test_a_handler_cannot_start_a_daemon_thread` | Such a thread no longer starts. The last asserted a write after an abort |
 | The case `thread veto` in `test_offspring.py` | Its thread is no daemon | The same |
 | The guide's `Meter`, in `meter.rs` | It declares `KEEPS_FLOWS_APART`, as the guide now does | Its calls commute |
+| `recalled_token_vetoes_a_success_for_a_rejected_call` | It has a third case, without a status | Stricter |
+| `test_no_success_is_sent_before_the_commit` | Its application has moved into a function | An expected failure shares it |
+
+## A second reading
+An independent reader compared the table, but for its last two rows, with the changes to the tests. Each test is as strict as before, or asserted a bug, or went with its code.
+- The table lacks two harmless changes. The login of `web_blocks.py` also takes its secret from the query, and the helpers of `flows/tests.rs` follow the new `Sender`.
+- The expected failure for a near timer was replaced, not just unmarked. Its timer is now 600 s away, not 4 s, and the test also asserts that it is cancelled. No wait for timers is left in the code.
+- In `test_blocks.py`, one client still asks at the request's own URL. That asserts [an open bug](bugs/catch-all-handler-works-for-the-handshake.md).

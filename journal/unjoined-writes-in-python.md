@@ -21,8 +21,8 @@ A write on a connection that has not joined [commits by itself](bugs/python-writ
 The wrapper lies in the generators that psycopg's blocking and async cursors share, since those run under the connection's lock. They are private, so a release of psycopg that renames them makes the first transaction raise.
 
 ## How far it reaches
-The frameworks are refused on any database. psycopg alone is refused only at the proxy, which says `amalgam.proxy` at the login, and only where a retry may repeat the write. In a `with` block, a program that drives a bare connection writes once, where it says so.
-A handler may keep state in a database of its own and undo that itself, so it is refused only at the proxy.
+The frameworks are refused on any database. psycopg or asyncpg alone is refused only at the proxy, which says `amalgam.proxy` at the login, and only where a retry may repeat the write. In a `with` block, a program that drives a bare connection writes once, where it says so.
+A server that has an `end` may keep state in a database of its own and undo that itself, so its handlers are refused only at the proxy. [Some writes still pass](bugs/unwatched-python-write-commits-alone.md).
 
 A thread that a joined request starts stays refused for good, because the request never learns the outcome. To free it at the response would let a slow thread write where a fast one is refused.
 
@@ -30,4 +30,4 @@ A thread that a joined request starts stays refused for good, because the reques
 SQLAlchemy's `after_commit` listeners could have been refused. But one listener on the class `Session` would then stop every joined request, so they are held as Django's are.
 After a join by hand, Django's hooks are held too. The program reads on after its commit and expects them to have run, so a blocking owner in the same process waits for them.
 
-None of the costs was timed. A transaction or a handler that runs no SQL pays for one small object and three lookups of modules.
+None of the costs was timed. A transaction or a handler that runs no SQL pays for one small object.

@@ -7,7 +7,7 @@ Found by an independent check. An owner started an increment as a task, read the
 
 **Cause.** All three calls were one flow, and the store found the order read, increment, write for them.
 
-**Fix.** A server notes a change that has raced with its flow's read, and vetoes a later overwrite that has not read again. A call that was created before another had returned counts as racing too, so a retry in turns does not hide it. Stores, PostgreSQL and Python's locks share that rule, in `flows/outdated.rs`. A handler that reads the key and then ignores what it saw still passes, since it looks like an increment.
+**Fix.** A server notes a change that has raced with its flow's read, and vetoes a later overwrite that has not read again. A call that was created before another had returned counts as racing too, so a retry in turns does not hide it. Stores, PostgreSQL and Python's locks share that rule, in `flows/outdated.rs`. A handler that reads the key and then ignores what it saw [still passes](setter-that-reads-overwrites-a-background-call.md), since it looks like an increment.
 
 **Cost.** PostgreSQL and Python's locks cannot tell every overwrite from an update. They veto some sound updates after a read and a change in parallel.
 

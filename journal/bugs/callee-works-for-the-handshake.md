@@ -7,7 +7,7 @@ Found by an independent check. Its handler ran for every method, as those of Go'
 
 **Cause.** The handshake sent `OPTIONS` to the request's own URL.
 
-**Fix.** It asks at [a reserved path below the request's](../true-endings.md#the-handshakes-path), without the query. A handler that works for every method and every path below its own is still reached, and so is the URL of a Python function that takes no `url`.
+**Fix.** It asks at [a reserved path below the request's](../true-endings.md#the-handshakes-path), without the query. A handler that works for every method and every path below its own [is still reached](catch-all-handler-works-for-the-handshake.md), and so is the URL of a Python function that takes no `url`.
 
 **Cost.** A service that answers the handshake only within its routes must answer before it routes. A login in the query takes a second round trip.
 

@@ -16,6 +16,8 @@ But `one_thread_may_read_a_key_twice_and_then_write_it_twice` failed, with a vet
 **Why no fix exists.** Take any requests by two threads of which no two overlap. One thread can send the same bytes in the same order, at the same times and on the same connections, and mean it.
 Its calls are made in turn, so it must commit. The gateway sees nothing else, so it must commit both or neither. A header that names the flow would help only a client that already knows of the danger, and that one can order its threads.
 
+An independent check tried to break this argument, and could not. A client with a pool of connections sends one thread's requests on several, so connections tell nothing either. To veto every second overwrite of a key would refuse calls that are made in turn, and would still miss a thread that reads and writes in one call.
+
 A Python task or job that makes calls for others, and ends before the commit, is in the same position. It gets [the rule that was tried here](own-worker-thread-loses-an-update.md), since it can be seen to loop, and `shared()` is a way out.
 
 **Expected failure.** `two_threads_that_share_a_handle_lose_no_update`.

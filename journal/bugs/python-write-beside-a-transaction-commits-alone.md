@@ -9,6 +9,6 @@ It was a known limit, and an independent check showed it twice. An owner forgot 
 
 **Fix.** The package knows that, and [refuses the write](../unjoined-writes-in-python.md) unless it is within `amalgam.outside()`. A refusal vetoes the transaction even if it is caught.
 
-**Cost.** An upgrade step for programs that mean such a write. A read beside a transaction takes two or three more round trips. asyncpg and psycopg2 are seen only under Django or SQLAlchemy.
+**Cost.** An upgrade step for programs that mean such a write. A read beside a transaction takes two or three more round trips. [Some writes are not seen](unwatched-python-write-commits-alone.md).
 
 **Tests.** `test_a_write_on_a_connection_that_has_not_joined_is_vetoed_unless_it_is_marked`, and the first five in `test_unjoined.py`.

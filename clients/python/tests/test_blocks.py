@@ -54,6 +54,19 @@ def outsider():
         server.shutdown()
 
 
+class Stands(Exception):
+    """The bug has shown. Any other exception fails its test."""
+
+
+# Known issue: journal/bugs/catch-all-handler-works-for-the-handshake.md
+@pytest.mark.xfail(raises=Stands, strict=True)
+def test_a_handler_for_every_method_and_path_does_no_work_for_the_handshake(host, outsider):
+    with pytest.raises(Vetoed, match="handshake"):
+        post(host, f"{outsider.url}/orders/7/ship")
+    if any(path.startswith("/orders/7/ship") for _, path, _ in outsider.seen):
+        raise Stands
+
+
 def books(host):
     return [int(once(host, 1, "books", f"count {side}")) for side in ("debit", "credit")]
 

@@ -285,6 +285,22 @@ def test_sigterm_waits_for_hooks_whose_transaction_has_yet_to_commit(site, serve
     assert (site.total(), site.sent()) == (1, ["writes 1"])
 
 
+class Stands(Exception):
+    """The bug has shown. Any other exception fails its test."""
+
+
+# Known issue: journal/bugs/killed-process-loses-commit-hooks.md
+@pytest.mark.xfail(raises=Stands, strict=True)
+def test_no_transaction_commits_without_the_hooks_of_a_process_that_was_killed(site):
+    site.start(UVICORN, False)
+    with suppress(Aborted), site.host.transaction() as tx:
+        tx.request(httpx.post, f"{site.url}/writes", trust_env=False)
+        (process := site.cluster._services.pop((1, "site"))).kill()
+        process.wait()
+    if (site.total(), site.sent()) == (1, []):
+        raise Stands
+
+
 @pytest.mark.parametrize("source", ["SERVICE=shop", "PGSERVICE=shop", f"PGOPTIONS={PATH}"])
 def test_a_joined_connection_has_the_options_that_libpq_would_have_given_it(site, source):
     (services := site.cluster.directory / "services").write_text(f"[shop]\noptions={PATH}")

@@ -140,3 +140,72 @@ async def test_a_loop_may_read_and_write_in_each_round(cluster):
             (thread := threading.Thread(target=in_thread, args=[Caller(tx)])).start()
             await asyncio.gather(asyncio.to_thread(thread.join), in_task(tx))
         assert [await once_async(host, 1, "cell", it) for it in "cn"] == ["1", "3"]
+
+
+@pytest.mark.parametrize("how", ["still running", "was cancelled"])
+async def test_a_task_answers_for_the_tasks_that_have_made_its_calls(cluster, how):
+    has_begun = asyncio.Event()
+
+    async def debit(tx):
+        await tx.call(1, "inventory", "add tea 1")
+
+    async def move(tx):
+        await asyncio.create_task(debit(tx))
+        has_begun.set()
+        await asyncio.Event().wait()
+
+    async with AsyncHost(cluster.socket(0)) as host:
+        with pytest.raises(Vetoed, match=f"move` in .* {how}"):
+            async with host.transaction() as tx:
+                task = asyncio.create_task(move(tx))
+                await has_begun.wait()
+                if how == "was cancelled":
+                    task.cancel()
+        assert await once_async(host, 1, "inventory", "count tea") == "0"
+
+
+def move_half(tx):
+    tx.call(1, "inventory", "add tea 1")
+    tx.call(2, "inventory", "take rum 1")
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+def test_a_thread_that_fails_after_a_change_vetoes_its_transaction(host):
+    with pytest.raises(Vetoed, match="has failed after"), host.transaction() as tx:
+        (thread := threading.Thread(target=move_half, args=[tx])).start()
+        thread.join()
+    assert once(host, 1, "inventory", "count tea") == "0"
+
+
+@pytest.mark.parametrize("look", ["result", "exception"])
+def test_so_does_a_job_unless_its_error_was_taken(host, look):
+    with pytest.raises(Vetoed, match="has failed after"), host.transaction() as tx:
+        (pool := ThreadPoolExecutor(1)).submit(move_half, tx)
+        pool.shutdown()
+    with host.transaction() as tx, ThreadPoolExecutor(1) as pool, suppress(Rejected):
+        getattr(pool.submit(move_half, tx), look)()
+    assert once(host, 1, "inventory", "count tea") == "1"
+
+
+class Stands(Exception):
+    """The bug has shown. Any other exception fails its test."""
+
+
+# Known issue: journal/bugs/unseen-helper-commits-half.md
+@pytest.mark.xfail(raises=Stands, strict=True)
+async def test_a_task_answers_for_the_threads_that_have_made_its_calls(cluster):
+    has_begun = asyncio.Event()
+
+    async def move(tx):
+        await asyncio.to_thread(tx.call, 1, "inventory", "add tea 1")
+        has_begun.set()
+        await asyncio.Event().wait()
+
+    async with AsyncHost(cluster.socket(0)) as host:
+        with suppress(Vetoed):
+            async with host.transaction() as tx:
+                task = asyncio.create_task(move(Caller(tx)))
+                await has_begun.wait()
+        task.cancel()
+        if await once_async(host, 1, "inventory", "count tea") == "1":
+            raise Stands

@@ -18,6 +18,7 @@ from helpers import Interrupted, once_async, serving
 from mock_daemon import daemon_for, txn
 
 from amalgam import Aborted, AsyncHost, Vetoed
+from amalgam._lineage import trace
 from amalgam.http import Join, joined, unchecked
 from amalgam.server import Server, Style, Vote, door, serve
 
@@ -321,6 +322,27 @@ async def test_an_abort_waits_for_its_item_in_a_workers_queue(cluster, kind, say
     finally:
         jobs.put_nowait(None)
         await worker
+
+
+async def test_an_abort_waits_for_a_worker_that_takes_items_by_a_task(cluster, monkeypatch):
+    monkeypatch.setattr("amalgam.server._offspring._PATIENCE_S", 3600)
+    jobs = asyncio.Queue()
+
+    async def work():
+        # So does `asyncio.wait_for` before Python 3.12.
+        while sign := await asyncio.create_task(jobs.get()):
+            await sign.paint_soon()
+
+    async def start(sign):
+        jobs.put_nowait(sign)
+
+    trace(asyncio.get_running_loop())  # As a server does before it calls `recover`.
+    worker = asyncio.create_task(work())
+    await asyncio.to_thread(eventually, lambda: jobs._getters)
+    try:
+        assert (await abort_after(cluster, start)).events == ["painted", "ended"]
+    finally:
+        worker.cancel()
 
 
 async def test_an_abort_does_not_wait_at_a_queue_without_a_worker(cluster, monkeypatch):

@@ -2,7 +2,7 @@
 """A transaction's parallel calls at one server are serializable."""
 
 import asyncio
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import pytest
 from helpers import once_async, serving, storing
@@ -179,6 +179,37 @@ async def test_a_call_in_the_background_is_not_overwritten(cluster, is_in_turn):
                 seen = await tx.call(1, "s", "")
                 await deposit
                 await tx.call(1, "s", str(int(seen) + 1))
+
+
+class Stands(Exception):
+    """The bug has shown. Any other exception fails its test."""
+
+
+# Known issue: journal/bugs/setter-that-reads-overwrites-a-background-call.md
+@pytest.mark.xfail(raises=Stands, strict=True)
+async def test_a_call_in_the_background_is_not_overwritten_by_a_setter_that_reads(cluster):
+    has_read = asyncio.Event()
+
+    async def till(access, request):
+        if request == b"deposit":
+            await has_read.wait()
+            await access.put("n", str(int(await access.get_for_update("n") or 0) + 1))
+            return b""
+        old = await access.get("n") or b"0"
+        if request:
+            await access.put("n", request)
+        has_read.set()
+        return old
+
+    async with AsyncHost(cluster.socket(0), timeout=60) as host, storing(cluster, 1, "s", till):
+        with suppress(Vetoed):
+            async with host.transaction() as tx:
+                deposit = asyncio.create_task(tx.call(1, "s", "deposit"))
+                seen = await tx.call(1, "s", "")
+                await deposit
+                await tx.call(1, "s", str(int(seen) + 1))
+        if await once_async(host, 1, "s", "") == "1":
+            raise Stands
 
 
 async def test_a_call_that_is_cancelled_while_it_waits_for_its_turn_is_still_made(cluster):

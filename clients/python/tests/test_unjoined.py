@@ -9,13 +9,14 @@ import postgres
 import psycopg
 import pytest
 from cluster import eventually
+from helpers import once_async, serving, storing
 from sqlalchemy import create_engine, event, func, select, text
 from sqlalchemy.orm import Session
 
 import amalgam
-import amalgam.store
-from amalgam import Vetoed
+from amalgam import AsyncHost, Vetoed
 from amalgam._statements import only_reads
+from amalgam.server import Server, Style, Vote
 from amalgam.sqlalchemy import Database
 
 SCHEMA = """
@@ -113,28 +114,39 @@ def test_an_async_owner_and_its_tasks_are_refused_too(shop, cluster):
     assert shop.ask() == 1
 
 
-def test_a_handler_is_refused_at_the_proxy_but_not_at_a_database_of_its_own(
-    shop, cluster, tmp_path
-):
+def test_a_handler_is_refused_but_at_a_database_whose_writes_it_can_undo(shop, cluster, tmp_path):
     notes = create_engine(f"sqlite:///{tmp_path}/notes")
 
     def write(request):
-        with notes.begin() as connection:
-            connection.execute(text("CREATE TABLE IF NOT EXISTS notes (n int)"))
+        if request == b"note":
+            with notes.begin() as connection:
+                connection.execute(text("CREATE TABLE IF NOT EXISTS notes (n int)"))
+            return
         with suppress(Vetoed), psycopg.connect(shop.address) as db:
             db.execute(request)
 
-    async def handle(_store, request):
+    async def handle(_, request):
         await asyncio.to_thread(write, request)
         return ""
 
+    class Own(Server):
+        async def handle(self, call, request):
+            return await handle(call, request)
+
+        async def vote(self, call):
+            return Vote.VOLATILE
+
     async def main():
-        serving = asyncio.create_task(amalgam.store.serve("own", handle, socket=cluster.socket(1)))
-        async with amalgam.AsyncHost(cluster.socket(1)) as host:
-            await host.transact(lambda tx: tx.call(1, "own", READ))
-            with refused():
-                await host.transact(lambda tx: tx.call(1, "own", BUMP))
-        serving.cancel()
+        async with (
+            AsyncHost(cluster.socket(1)) as host,
+            storing(cluster, 1, "store", handle),
+            serving(cluster, 1, "own", Style.TWO_PHASE, Own()),
+        ):
+            for server, request in [("own", READ), ("store", READ), ("own", "note")]:
+                await once_async(host, 1, server, request)
+            for server, request in [("own", BUMP), ("store", BUMP), ("store", "note")]:
+                with refused():
+                    await once_async(host, 1, server, request)
 
     asyncio.run(main())
     assert shop.ask() == 0

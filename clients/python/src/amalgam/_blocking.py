@@ -270,7 +270,8 @@ class Host:
         tx._flows.root = runner()
         try:
             try:
-                with entered(scope := Scope(self._host.socket)):
+                tx._scope = scope = Scope(self._host.socket)
+                with entered(scope):
                     yield Transaction(tx)
                 scope.ensure_none_refused()
             except Exception as error:

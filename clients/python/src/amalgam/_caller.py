@@ -412,7 +412,7 @@ class AsyncCaller(Credited):
             is_returned = isinstance(notice, local.Returned)
             if notice.result.HasField("rejected") if is_returned else isinstance(notice, Refused):
                 self._doom(Vetoed("a call was rejected, and nobody had waited for its result"))
-        if veto := self._flows.veto_of_cancelled():
+        if veto := self._flows.veto_of_stopped():
             self._doom(veto)
 
     def _track(self, returned: asyncio.Future[Any], place: int) -> asyncio.Future[Any]:
@@ -430,7 +430,7 @@ class AsyncCaller(Credited):
             if result.HasField("reply") and not result.changed_nothing:
                 self._has_changed = True
                 if self._helper:
-                    self._helper.has_changed = True
+                    self._helper.note_change()
 
     async def _result(self, returned: asyncio.Future[Any]) -> bytes:
         async with self._in_time():

@@ -6,11 +6,22 @@ the calls, and servers apply that rule. Nor may a flow be left half done, which 
 
 import asyncio
 import re
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from ._errors import Aborted, Vetoed
+from ._lineage import between
 from ._native import Sender
-from ._runners import Path, Runner, is_own_thread, is_running, name_of, runner
+from ._runners import (
+    Path,
+    Runner,
+    is_own_thread,
+    is_responding,
+    is_running,
+    name_of,
+    runner,
+    watch_failure,
+)
 
 _CLASH = re.compile(r"flows (\d+) and (\d+) of (?:the owner|a handler at depth (\d+)) both use")
 #: The words of a store's veto of a worker's calls, and what to add to them.
@@ -34,6 +45,14 @@ class Helper:
     #: It has made a call or a write, so the transaction must not end before it.
     has_worked: bool = False
     has_changed: bool = False
+    #: For a thread or a job that has ended: whether it has raised what nobody has seen.
+    has_failed: Callable[[], bool] | None = None
+    #: The tasks by way of which it was started. Its work is a step of theirs.
+    ancestors: tuple["Helper", ...] = ()
+
+    def note_change(self) -> None:
+        for it in (self, *self.ancestors):
+            it.has_changed = True
 
 
 class Flows:
@@ -76,14 +95,16 @@ class Flows:
         if (work := runner()) is None or work is self.root:
             return None
         helper = self._helper(work)
-        helper.has_worked = True
-        helper.has_changed |= is_change
+        for it in (helper, *helper.ancestors):
+            it.has_worked = True
+        if is_change:
+            helper.note_change()
         return helper
 
     def excuse(self) -> None:
         """What is running says that its work is complete."""
-        if self._helpers and (work := runner()) in self._helpers:
-            self._helpers[work].has_worked = self._helpers[work].has_changed = False
+        if self._helpers and (work := runner()):
+            self._excuse(work)
 
     async def await_threads(self) -> None:
         for _ in range(int(_THREAD_GRACE_S / _POLL_S) if self._helpers else 0):
@@ -100,16 +121,22 @@ class Flows:
             )
         return None
 
-    def veto_of_cancelled(self) -> Vetoed | None:
-        """Once all calls have returned: the error for a task that was stopped after a change."""
+    def veto_of_stopped(self) -> Vetoed | None:
+        """Once all calls have returned: the error for a helper that broke off after a change."""
         for work, helper in self._helpers.copy().items():
             if helper.has_changed and isinstance(work, asyncio.Task) and work.cancelled():
                 return Vetoed(
                     f"{helper.name} was cancelled after it had changed something, so its work may "
                     "be half done: let it return"
                 )
-            if not is_running(work):
-                del self._helpers[work]
+            if is_running(work):
+                continue
+            if helper.has_changed and helper.has_failed and helper.has_failed():
+                return Vetoed(
+                    f"{helper.name} has failed after it had changed something, so its work may be "
+                    "half done: catch its error, or take that from its future"
+                )
+            del self._helpers[work]
         return None
 
     def explain(self, abort: Aborted) -> Aborted:
@@ -132,9 +159,23 @@ class Flows:
         self._helpers.clear()
 
     def _helper(self, work: Runner) -> Helper:
-        return self._helpers.get(work) or self._helpers.setdefault(work, Helper(name_of(work)))
+        if helper := self._helpers.get(work):
+            return helper
+        helper = Helper(name_of(work), has_failed=watch_failure(work))
+        helper.ancestors = tuple(map(self._helper, self._ancestors_of(work)))
+        return self._helpers.setdefault(work, helper)
+
+    def _ancestors_of(self, work: Runner) -> list[asyncio.Task[object]]:
+        are_tasks = isinstance(work, asyncio.Task) and isinstance(self.root, asyncio.Task)
+        return between(self.root, work) if are_tasks else []  # type: ignore[arg-type]
+
+    def _excuse(self, work: Runner) -> None:
+        for helper in filter(None, map(self._helpers.get, [work, *self._ancestors_of(work)])):
+            helper.has_worked = helper.has_changed = False
 
     def _unfinished(self) -> list[Runner]:
+        for work in filter(is_responding, self._helpers.copy()):
+            self._excuse(work)
         helpers = self._helpers.copy().items()
         return [work for work, helper in helpers if helper.has_worked and is_running(work)]
 

@@ -2,7 +2,7 @@
 
 import sys
 
-from ._scope import current, watch_libraries
+from ._scope import current
 from ._statements import only_reads
 
 
@@ -11,7 +11,6 @@ def adopt(connection: object) -> bool:
     psycopg = sys.modules.get("psycopg")
     if not (psycopg and isinstance(connection, psycopg.BaseConnection)):
         return False
-    watch_libraries()  # A framework imports its driver late.
     connection._amalgam_is_frameworks = True
     return True
 
@@ -20,5 +19,5 @@ def check(connection: object, text: str) -> None:
     """Before a framework runs a statement on a driver's connection that has never joined."""
     if (scope := current()) is None or adopt(connection):
         return
-    if not scope.is_handler and not only_reads(text):
+    if not scope.can_undo and not only_reads(text):
         scope.refuse_write()

@@ -382,7 +382,8 @@ class AsyncHost:
             if tx._link.needs_ids_early or tx._link.is_backed_up():
                 await tx._prove_id()
             try:
-                with entered(scope := Scope(self.socket)):
+                tx._scope = scope = Scope(self.socket)
+                with entered(scope):
                     yield tx
                 scope.ensure_none_refused()
             except Exception as error:

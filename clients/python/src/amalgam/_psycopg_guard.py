@@ -26,7 +26,7 @@ def _scope_for(connection: Any) -> Scope | None:
         return None
     if b"amalgam.unjoined_writes" in connection.pgconn.options.lower():
         return None  # Its login has told the proxy what to do.
-    if getattr(connection, "_amalgam_is_frameworks", False) and not scope.is_handler:
+    if getattr(connection, "_amalgam_is_frameworks", False) and not scope.can_undo:
         return scope
     is_proxy = connection.pgconn.parameter_status(b"amalgam.proxy")
     return scope if is_proxy and scope.is_repeated else None

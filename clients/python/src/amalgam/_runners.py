@@ -1,9 +1,12 @@
 """What is running: a task, a thread, a job of a pool, or a greenlet."""
 
 import asyncio
+import dis
 import inspect
 import sys
 import threading
+from collections.abc import Callable
+from concurrent.futures import Future
 from types import CodeType, FrameType
 from typing import Any
 
@@ -14,6 +17,8 @@ Runner = asyncio.Task[Any] | CodeType | FrameType
 _POOLS = frozenset(
     ["anyio", "asgiref", "concurrent", "gevent", "multiprocessing", "threading", "trio", "twisted"]
 )
+#: The second only passes on the response of another task, which answers for itself.
+_RESPONDERS = ("Response.__call__", "_StreamingResponse.__call__")
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 
@@ -56,6 +61,51 @@ def is_running(work: Runner) -> bool:
     except RuntimeError:
         return True
     return False
+
+
+def is_responding(work: Runner) -> bool:
+    """Whether it is a task of Starlette's that only has a complete response left to send.
+
+    Behind `call_next` it cannot end before its middleware has, which may own the transaction.
+    """
+    step = work.get_coro() if isinstance(work, asyncio.Task) else None
+    while frame := getattr(step, "cr_frame", None):
+        if _package_of(frame) == "starlette" and frame.f_code.co_qualname in _RESPONDERS:
+            return True
+        step = getattr(step, "cr_await", None)
+    return False
+
+
+def watch_failure(work: Runner) -> Callable[[], bool] | None:
+    """For a thread or a job that is running: says later if it has raised what nobody has seen."""
+    if not isinstance(work, FrameType) or work.f_code.co_flags & _RESUMABLE:
+        return None
+
+    def has_raised() -> bool:
+        return not dis.opname[work.f_code.co_code[work.f_lasti]].startswith("RETURN_")
+
+    if is_own_thread(work):
+        return has_raised
+    outer = work.f_back
+    while outer and _package_of(outer) == "concurrent":
+        future: Any = getattr(outer.f_locals.get("self"), "future", None)
+        if type(future) in (Future, _Job):
+            future.__class__ = _Job
+            return lambda: has_raised() and not future.is_error_seen
+        outer = outer.f_back
+    return None
+
+
+class _Job(Future[Any]):
+    """Notes a look at its error, even by a `result` that was waiting before it became a `_Job`."""
+
+    is_error_seen = False
+
+    def __getattribute__(self, name: str) -> Any:
+        found = super().__getattribute__(name)
+        if name == "_exception" and found is not None:
+            self.is_error_seen = True
+        return found
 
 
 class Path:

@@ -5,18 +5,20 @@ See journal/unjoined-writes-in-python.md.
 
 import functools
 import os
-import sys
 import threading
 from collections.abc import Iterator
+from concurrent.futures.thread import _WorkItem
 from contextlib import contextmanager
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from importlib import import_module
 from typing import Any, NoReturn
 
 from ._errors import Vetoed
+from ._imports import after_import
 
 #: Each library that runs SQL, and the module whose import begins to watch it.
 _WATCHERS = {
+    "asyncpg": "amalgam._asyncpg_guard",
     "psycopg": "amalgam._psycopg_guard",
     "django.db": "amalgam._django_guard",
     "sqlalchemy": "amalgam._sqlalchemy_guard",
@@ -37,7 +39,12 @@ class Scope:
     """An owner's block, a joined request or a handler, with its threads and tasks."""
 
     def __init__(
-        self, socket: str | None = None, *, is_repeated: bool = False, is_handler: bool = False
+        self,
+        socket: str | None = None,
+        *,
+        is_repeated: bool = False,
+        is_handler: bool = False,
+        can_undo: bool = False,
     ) -> None:
         self.outer = _innermost_open(_current.get())
         around = None if socket else self.outer
@@ -46,9 +53,10 @@ class Scope:
         #: The threads that hold the commit hooks of that owner's calls.
         self.hooks: list[threading.Thread] = around.hooks if around else []
         #: An abort may run its code again.
-        self.is_repeated = is_repeated
-        #: Its server may keep state in a database of its own, and undo that itself.
+        self.is_repeated: bool = is_repeated or bool(self.outer and self.outer.is_repeated)
         self.is_handler = is_handler
+        #: Its server hears of each abort, so it may keep state in a database of its own.
+        self.can_undo = can_undo
         self.has_ended = self.has_committed = False
         self._has_refused = False
 
@@ -80,7 +88,7 @@ def current() -> Scope | None:
 
 @contextmanager
 def entered(scope: Scope) -> Iterator[Scope]:
-    watch_libraries()
+    _watch()
     _current.set(scope)
     try:
         yield scope
@@ -110,11 +118,9 @@ def note_repeats() -> None:
         scope.is_repeated = True
 
 
-def watch_libraries() -> None:
-    """Only those that the program has imported."""
-    for library, watcher in _WATCHERS.items():
-        if library in sys.modules:
-            _watch(watcher)
+def extend_to(context: Context) -> None:
+    """For work of the current scope that runs in a context which was made before it."""
+    context.run(_current.set, _current.get())
 
 
 def _innermost_open(scope: Scope | None) -> Scope | None:
@@ -124,16 +130,12 @@ def _innermost_open(scope: Scope | None) -> Scope | None:
 
 
 @functools.cache
-def _watch(watcher: str) -> None:
-    import_module(watcher)
-    _follow_threads()
-
-
-@functools.cache
-def _follow_threads() -> None:
-    """Tasks inherit the context by themselves. Threads and the jobs of a pool do not."""
+def _watch() -> None:
+    """It imports no library that the program does not."""
+    after_import([*_WATCHERS], lambda library: import_module(_WATCHERS[library]))
+    # Tasks inherit the context by themselves. Threads and the jobs of a pool do not.
     _hand_on(threading.Thread, "start", "_bootstrap_inner")
-    _hand_on(import_module("concurrent.futures.thread")._WorkItem, "__init__", "run")
+    _hand_on(_WorkItem, "__init__", "run")
 
 
 def _hand_on(kind: Any, origin: str, method: str) -> None:
@@ -147,7 +149,8 @@ def _hand_on(kind: Any, origin: str, method: str) -> None:
 
     @functools.wraps(run)
     def resume(self: Any, *args: Any) -> Any:
-        _current.set(vars(self).pop("_amalgam_scope", None))
+        # Two threads may have run `_watch` at once, so this may be wrapped twice.
+        _current.set(vars(self).get("_amalgam_scope"))
         return run(self, *args)
 
     setattr(kind, origin, remember)

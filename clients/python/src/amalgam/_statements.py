@@ -7,7 +7,7 @@ import re
 
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*"|`[^`]*`|--[^\n]*|/\*.*?\*/""", re.DOTALL)
 _CONTROL = "abort|begin|commit|end|release|rollback|savepoint|start"
-_INERT = re.compile(rf"\s*(({_CONTROL}|discard|reset|set|show)\b[^;]*)?;?\s*")
+_INERT = re.compile(rf"\s*(({_CONTROL}|close|discard|reset|set|show|unlisten)\b[^;]*)?;?\s*")
 _HAS_CONTROL = re.compile(rf"(^|;)\s*({_CONTROL})\b")
 _QUERY = re.compile(r"[\s(]*(describe|explain|pragma|select|table|values|with)\b[^;]*;?\s*")
 _EXPORT = re.compile(r"\s*copy\b[^;]*\bto\s+stdout\b[^;]*;?\s*")
@@ -27,7 +27,10 @@ def has_control(text: str) -> bool:
 
 def only_reads(text: str) -> bool:
     """As far as its words show: it may still call a function that writes."""
-    bare = _bare(text)
+    return all(map(_only_reads, _bare(text).split(";")))
+
+
+def _only_reads(bare: str) -> bool:
     is_query = _QUERY.fullmatch(bare) or _EXPORT.fullmatch(bare)
     return bool(_INERT.fullmatch(bare) or (is_query and not _WRITE.search(bare)))
 

@@ -24,6 +24,7 @@ from ._id import TxnId, id_from_wire, id_to_wire
 from ._identity import Identity
 from ._link import Link, answer
 from ._runtime import running_loop, this_process
+from ._scope import Scope
 from ._token import Token
 from ._unawaited import must_start
 from ._wire import local_pb2 as local
@@ -61,6 +62,8 @@ class AsyncTransaction(AsyncCaller):
         #: It has an idempotency key, whose result must commit with all of the work.
         self._is_indivisible = False
         self._identity = Identity(receipt=begun.receipt)
+        #: Its block.
+        self._scope: Scope | None = None
 
     @property
     def id(self) -> TxnId:
@@ -168,6 +171,8 @@ class AsyncTransaction(AsyncCaller):
     def _divide(self) -> None:
         if self._is_indivisible:
             raise Refused("work with an idempotency key cannot checkpoint or hand over")
+        if self._scope:
+            self._scope.ensure_none_refused()
         self._can_rerun = False
 
     async def _confirm_grounds(self, error: Exception) -> None:

@@ -17,6 +17,7 @@ from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describ
 from ._exchange import unchecked
 from ._native import raise_for_status
 from ._runtime import running_loop
+from ._scope import extend_to
 from ._token import DIGEST_HEADER, HELLO_PREFIX, RECEIPT_HEADER, TOKEN_HEADER
 from .server import Call, Door
 from .server._offspring import handler
@@ -156,6 +157,7 @@ class _Visit:
         if not self._status.cancelled():
             self._scope[_SCOPE_KEY] = {door: block}
             self._context.run(handler.set, handler.get())
+            extend_to(self._context)
             self._task = asyncio.create_task(run_app(), context=self._context)
             either: list[asyncio.Future[Any]] = [self._task, self._status]
             try:

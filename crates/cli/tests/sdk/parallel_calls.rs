@@ -47,6 +47,23 @@ async fn parallel_calls_take_turns_at_a_lock_and_one_that_comes_back_by_a_token_
     assert_eq!(door.join(&mut txn, outer).await.unwrap(), "3");
 }
 
+// Known issue: journal/bugs/unseen-helper-commits-half.md
+#[tokio::test]
+#[should_panic(expected = "stands: unseen-helper-commits-half")]
+async fn a_task_that_is_left_between_two_calls_vetoes_its_transaction() {
+    let fleet = fleet_with_a_cell().await;
+    let txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
+    let (mut helper, (called, has_called)) = (txn.clone(), tokio::sync::oneshot::channel());
+    tokio::spawn(async move {
+        called.send(helper.call(2, "cell", "1").await).unwrap();
+        std::future::pending::<()>().await;
+        helper.call(2, "cell", "2").await
+    });
+    has_called.await.unwrap().unwrap();
+    _ = txn.commit().await;
+    assert_ne!(fleet.call(2, "cell", "").await, "1", "stands: unseen-helper-commits-half");
+}
+
 /// Takes none of the SDK's locks.
 #[derive(Default)]
 struct Purse(AtomicU64);

@@ -117,6 +117,10 @@ class Handlers(abc.ABC):
     def _guard(self, call: Call, number: int, work: Work) -> Awaitable[bytes | str]:
         return work(call)
 
+    def _can_undo(self) -> bool:
+        """Whether the application's own code hears of each abort."""
+        return False
+
     def _may_reject(self, call: Call) -> bool:
         return True
 
@@ -184,7 +188,8 @@ class Handlers(abc.ABC):
                 if self._endings:
                     await self._await_endings()
                 self._watch(call)
-                with entered(Scope(is_repeated=True, is_handler=True)) as scope:
+                scope = Scope(is_repeated=True, is_handler=True, can_undo=self._can_undo())
+                with entered(scope):
                     outcome = await work()
                 scope.ensure_none_refused()
                 await call._veto_unawaited()

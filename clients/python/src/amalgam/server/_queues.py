@@ -13,7 +13,10 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from .._lineage import parent_of
+
 _Worker = asyncio.Task[Any] | threading.Thread
+_TAKERS = (asyncio.Queue.get.__code__, asyncio.wait_for.__code__)
 
 
 class Item:
@@ -62,8 +65,12 @@ class Workers:
     def is_idle(self, worker: _Worker) -> bool:
         """Whether it has ended, or waits for its next item."""
         if isinstance(worker, asyncio.Task):
-            awaited = getattr(worker, "_fut_waiter", None)
-            return worker.done() or awaited in getattr(self._queue, "_getters", ())
+            getters = getattr(self._queue, "_getters", ())
+            woken = (
+                getattr(wake, "__self__", None) for it in getters for wake, _ in it._callbacks or ()
+            )
+            waiting = (_employer_of(it) for it in woken if isinstance(it, asyncio.Task))
+            return worker.done() or worker in waiting
         if top := sys._current_frames().get(worker.ident or 0):
             codes = [frame.f_code for frame, _ in traceback.walk_stack(top)]
             return queue.Queue.get.__code__ in codes and not self._queue.queue and _waits(top)
@@ -89,10 +96,17 @@ class Workers:
     def _finish(self) -> _Worker:
         """Whoever is running has finished with its last item."""
         task = asyncio.current_task() if asyncio._get_running_loop() else None
-        worker = task or threading.current_thread()
+        worker = _employer_of(task) if task else threading.current_thread()
         if item := self._in_hand.pop(worker, None):
             item.is_finished = True
         return worker
+
+
+def _employer_of(task: asyncio.Task[Any]) -> asyncio.Task[Any]:
+    """A task that only takes an item, as that of `wait_for`, passes it to the one that began it."""
+    while getattr(task.get_coro(), "cr_code", None) in _TAKERS and (parent := parent_of(task)):
+        task = parent
+    return task
 
 
 def _waits(frame: Any) -> bool:

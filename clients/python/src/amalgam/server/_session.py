@@ -59,6 +59,9 @@ class Session(Handlers):
             package = type(self.server).__module__.partition(".")[0]
             watch(call, self._offspring.setdefault(call.id, Offspring(package)))
 
+    def _can_undo(self) -> bool:
+        return not self._is_stateless
+
     def _guard(self, call: Call, number: int, work: Work) -> Awaitable[bytes | str]:
         if self._is_guarded:
             return self._locks._guard(call, number, lambda: work(call))
