@@ -9,7 +9,7 @@ use std::{
 
 use amalgam::{Bytes, Caller, Error, Host, HostId, Transaction};
 use amalgam_daemon::{Probe, SocketPath};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 
 use crate::inspect::{Daemons, outcome::CONNECT_PATIENCE};
@@ -30,6 +30,9 @@ quit                       leave, and abort what is open
 REQUEST is the rest of the line, exactly as written. A line that begins with # is a comment.
 After a line that fails in a transaction, or is no command, no call runs until continue or abort.
 For example: call 0 inventory add tea 100. A service that is called with `help` says what it takes.";
+
+/// Linux drops the rest of a longer line from a terminal, and tells nobody.
+const TERMINAL_LINE_BYTES: usize = 4095;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -109,6 +112,9 @@ impl Shell {
             }
             let Some(bytes) = lines.next_segment().await? else { break };
             let result = match decode(&bytes) {
+                _ if by_hand && bytes.len() == TERMINAL_LINE_BYTES => Err(anyhow!(
+                    "not run, since a terminal cuts a line off at {TERMINAL_LINE_BYTES} bytes; put it in a script"
+                )),
                 Ok(line) if line.trim() == "quit" => break,
                 Ok(line) if by_hand => self.execute(line).await,
                 Ok(line) => self.execute(line).await.with_context(|| format!("{line:?}")),

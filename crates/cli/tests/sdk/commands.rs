@@ -183,3 +183,19 @@ async fn the_rest_of_a_paste_does_not_commit_if_it_comes_only_after_the_error() 
         assert_eq!(fleet.call(2, "inventory", "count tea").await, "0", "{shown}");
     }
 }
+
+#[tokio::test]
+async fn a_line_that_the_terminal_has_cut_off_is_not_run() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    let terminal = nix::pty::openpty(None, None).unwrap();
+    let mut keyboard = fs::File::from(terminal.master);
+    let mut shell = amalgam(&["shell", "--socket"]);
+    shell.arg(fleet.cluster.socket(0)).stdin(terminal.slave);
+    let shell = shell.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    // What is left of it would add 12.
+    let line = format!("{:>4098}", "call 2 inventory add tea 12345");
+    writeln!(keyboard, "begin\n{line}\ncommit\nquit").unwrap();
+    let output = shell.wait_with_output().await.unwrap();
+    assert!(text(&output).contains("a terminal cuts a line off"), "{}", text(&output));
+    assert_eq!(fleet.call(2, "inventory", "count tea").await, "0");
+}
