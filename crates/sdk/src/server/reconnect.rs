@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    future::pending,
     io::{self, Write},
     path::Path,
     time::Duration,
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Error, Result,
     backoff::Backoff,
-    link::{Link, Socket},
+    link::{Link, Socket, unexpected},
 };
 
 /// A refusal may be over after a reload, or once the daemon has seen the end of another process.
@@ -96,9 +97,11 @@ pub async fn stand_by(path: &Path, name: &str) -> Result<Infallible> {
         let (link, mut socket, _) = connect(path, name, Some(true)).await?;
         let (name, only_stands_by) = (name.into(), Some(true));
         let attach = |tag| Attach { tag, name, only_stands_by, ..Attach::default() };
-        match socket.run_until(link.ask(attach)).await {
-            // A daemon of release 0.4.0 gives it the name, which its holder may want back.
-            Ok(_) => break,
+        // Release 0.4.0, which tells no rights either, would give it the name, and log that server as stateless.
+        let refusal =
+            async { if link.tells_rights() { link.ask(attach).await } else { pending().await } };
+        match socket.run_until(refusal).await {
+            Ok(notice) => return Err(unexpected(notice)),
             Err(Error::Disconnected(_)) => first_refusal = None,
             Err(error)
                 if first_refusal.get_or_insert_with(Instant::now).elapsed() > REFUSAL_PATIENCE =>
@@ -109,7 +112,6 @@ pub async fn stand_by(path: &Path, name: &str) -> Result<Infallible> {
         }
         sleep(STAND_BY_PAUSE).await;
     }
-    std::future::pending().await
 }
 
 async fn connect(path: &Path, name: &str, waits: Option<bool>) -> Result<(Link, Socket, Welcome)> {

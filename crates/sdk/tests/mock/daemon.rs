@@ -71,6 +71,13 @@ impl Daemon {
         hello
     }
 
+    /// Ends its half of the connection, and gives all bytes that the client sends until it ends the other.
+    pub async fn hang_up(mut self) -> BytesMut {
+        self.stream.shutdown().await.unwrap();
+        while self.stream.read_buf(&mut self.incoming).await.unwrap() > 0 {}
+        self.incoming
+    }
+
     /// Lets a server attach, with an empty log.
     pub async fn attach(&mut self) -> Attach {
         let attach = hears!(self, Attach);

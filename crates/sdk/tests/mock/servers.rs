@@ -118,3 +118,12 @@ async fn a_waiting_process_lets_the_holder_take_its_name_back_after_a_restart_of
     hears!(daemon, Attach);
     assert!(restarted.elapsed().as_secs() >= 3);
 }
+
+#[tokio::test]
+async fn a_process_that_only_stands_by_asks_no_daemon_that_would_give_it_the_name() {
+    let stand_by = |path: std::path::PathBuf| async move { server::stand_by(&path, "shop").await };
+    let daemon = Daemon::start(stand_by).await;
+    // Otherwise it would find the connection closed before it could ask.
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    assert!(daemon.hang_up().await.is_empty(), "a daemon of release 0.4.0 has got a request");
+}
