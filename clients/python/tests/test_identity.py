@@ -6,7 +6,7 @@ import asyncio
 import pytest
 from mock_daemon import daemon_for
 
-from amalgam import AsyncHost, Failure, OutcomeUnknown, TxnId
+from amalgam import AsyncHost, Failure, OutcomeUnknown, Refused, TxnId
 from amalgam._id import id_to_wire
 from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
@@ -153,3 +153,22 @@ async def test_a_saved_receipt_names_no_commit_of_other_calls(cluster):
         assert await other.resolve(saved)
         with pytest.raises(OutcomeUnknown):
             await other.resolve(of_fewer_calls)
+
+
+@pytest.mark.anyio
+async def test_an_unknown_outcome_names_the_owners_calls_and_not_only_its_id():
+    client, told = owner(lambda tx: tx.call(1, "stock", "add"))
+    async with daemon_for(client) as daemon:
+        await begin(daemon)
+        tag, result = (await daemon.hears("call")).tag, txn_pb2.CallResult(reply=b"")
+        daemon.tell(returned=local.Returned(tag=tag, result=result, receipt=7))
+        await leave_commit_undecided(daemon)
+        await answer_outcomes(daemon, [(1, True), (7, False)])
+        unknown = await told.get()
+    assert (unknown.txn, unknown.receipt) == (ID, f"{ID}+7")
+    assert unknown.receipt in str(unknown)
+
+
+def test_work_with_a_key_gets_no_receipt_that_its_commit_would_outdate(host):
+    with pytest.raises(Refused, match="repeat the request with its key"):
+        host.transact(lambda tx: tx.receipt, key="has no receipt", at=(1, "inventory"))

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import ClassVar, NamedTuple
 
-from ._id import TxnId, id_from_wire
+from ._id import TxnId, id_from_wire, receipt_of
 from ._wire import txn_pb2
 
 #: The words by which such a veto is known, as in the store.
@@ -31,14 +31,16 @@ class Unrecoverable(Error):
 
 
 class OutcomeUnknown(Error):
-    """The transaction may have committed. Do not repeat it before `resolve(txn)` says no."""
+    """The transaction may have committed. Do not repeat it before `resolve(receipt)` says no."""
 
-    def __init__(self, txn: TxnId) -> None:
+    def __init__(self, txn: TxnId, last_call: int = 0) -> None:
         super().__init__(txn)
         self.txn = txn
+        #: What to keep. The id alone may name other calls, if the machine was rolled back.
+        self.receipt = receipt_of(txn, last_call)
 
     def __str__(self) -> str:
-        return f"the outcome of {self.txn} is unknown"
+        return f"the outcome of {self.receipt} is unknown"
 
 
 class RepliesLost(Error):

@@ -27,3 +27,8 @@ def id_from_wire(txn: txn_pb2.TxnId) -> TxnId:
 
 def id_to_wire(txn: TxnId) -> txn_pb2.TxnId:
     return txn_pb2.TxnId(birth=txn.birth, term=txn.term, sequence=txn.sequence)
+
+
+def receipt_of(txn: TxnId, last_call: int) -> str:
+    """Names a transaction and its owner's last call, unless that is 0."""
+    return f"{txn}+{last_call}" if last_call else str(txn)

@@ -282,7 +282,7 @@ class AsyncHost:
                             case txn_pb2.OUTCOME_FORGOTTEN:
                                 break
                     await asyncio.sleep(pause)
-        raise OutcomeUnknown(txn)
+        raise OutcomeUnknown(txn, last_call.sequence if last_call else 0)
 
     async def close(self) -> None:
         """Drops this event loop's connection, which aborts what has not asked to commit."""

@@ -20,7 +20,7 @@ from ._errors import (
     is_transient,
 )
 from ._flows import Flows
-from ._id import TxnId, id_from_wire, id_to_wire
+from ._id import TxnId, id_from_wire, id_to_wire, receipt_of
 from ._identity import Identity
 from ._link import Link, answer
 from ._runtime import running_loop, this_process
@@ -87,8 +87,12 @@ class AsyncTransaction(AsyncCaller):
 
         Read it once the last call has returned: the outcome is unknown if any other calls commit.
         """
-        txn, last_call = self.id, self._identity.receipt
-        return f"{txn}+{last_call}" if last_call else str(txn)
+        if self._is_indivisible:
+            raise Refused(
+                "work with an idempotency key has no receipt, since one more call saves its "
+                "result: after a crash, repeat the request with its key"
+            )
+        return receipt_of(self.id, self._identity.receipt)
 
     def _lacks_proof(self) -> bool:
         """Whether its id is not proved, and still can be."""
@@ -221,7 +225,7 @@ class AsyncTransaction(AsyncCaller):
         try:
             return last_call is not None and await self._owner.resolve(last_call)
         except OutcomeUnknown:
-            raise OutcomeUnknown(self._txn) from None
+            raise OutcomeUnknown(self._txn, self._identity.receipt) from None
 
     async def _give_up(self, request: local.Commit | local.Checkpoint | local.HandOver) -> Any:
         """Makes the owner's last request. It raises a sure abort, and `None` is no answer."""
@@ -241,7 +245,8 @@ class AsyncTransaction(AsyncCaller):
         # Whoever was told of a timeout, and swallowed it, must not commit.
         await self._ensure_in_time()
         request.txn.CopyFrom(id_to_wire(self._txn))
-        self._ending = self._identity.sure_abort() or OutcomeUnknown(self._txn)
+        unknown = OutcomeUnknown(self._txn, self._identity.receipt)
+        self._ending = self._identity.sure_abort() or unknown
         try:
             async with asyncio.timeout_at(self._deadline):
                 notice = await ask_to_own(self._link, request)

@@ -95,3 +95,11 @@ async fn misuse_of_a_key_gets_a_clear_error_and_changes_nothing() {
     assert!(matches!(host.transact_once(&Once::new("l", AT), huge).await, Err(Error::Rejected(_))));
     assert_eq!(fleet.call(2, "inventory", "count tea").await, "1");
 }
+
+#[tokio::test]
+async fn work_with_a_key_gets_no_receipt_that_its_commit_would_outdate() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    let work = |txn: Caller| async move { Ok(txn.receipt().await?.to_string().into()) };
+    let ending = fleet.hosts[0].transact_once(&Once::new("k", AT), work).await;
+    assert!(matches!(ending, Err(Error::Refused(why)) if why.contains("with its key")));
+}

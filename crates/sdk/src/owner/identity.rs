@@ -39,6 +39,11 @@ impl crate::Caller {
     /// What an owner that may crash saves before it commits, for [`crate::Host::resolve_receipt`]. Take it once the
     /// last call has returned: the outcome is unknown if any other calls commit.
     pub async fn receipt(&self) -> crate::Result<Receipt> {
+        if self.identity(|it| it.has_key) {
+            let why = "work with an idempotency key has no receipt, since one more call saves its result: \
+                       after a crash, repeat the request with its key";
+            return Err(crate::Error::Refused(why.into()));
+        }
         Ok(Receipt::new(self.proved_id().await?, self.identity(|it| it.receipt)))
     }
 }
@@ -74,6 +79,8 @@ impl FromStr for Receipt {
 pub(crate) struct Identity {
     pub is_proved: bool,
     pub receipt: Option<u64>,
+    /// It has an idempotency key, so its last call comes after the owner's work.
+    pub has_key: bool,
     /// The first that a call has met.
     pub abort: Option<Abort>,
 }

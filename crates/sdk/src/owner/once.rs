@@ -89,6 +89,7 @@ impl Host {
             if let Some(result) = found.result {
                 return Ok(result);
             }
+            txn.identity(|it| it.has_key = true);
             let result = work(txn.lend()).await?;
             let keep = KeepResult {
                 request: request.clone(),
