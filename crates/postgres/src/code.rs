@@ -7,12 +7,13 @@
 use std::collections::BTreeSet;
 
 use amalgam_sql::{
-    Dynamic, Lexeme, dynamic_in, is_dynamic_name, lex, names_in, spelled_out, words,
+    Dynamic, Lexeme, dynamic_in, is_dynamic_name, lex, names_in, queries_given_to, spelled_out,
+    words,
 };
 
 use crate::{
     connection::{Connection, Parameters, Trouble},
-    declared::{made_by_tree, read_by_tree},
+    declared::{made_by_tree, read_by_tree, texts_given_to},
     query::Query,
     record::column,
 };
@@ -45,7 +46,8 @@ const ATTACHED: &str = "
     FROM attached WHERE tree IS NOT NULL AND $KIND AND ($1 OR id = 0 OR id = ANY(CASE
         WHEN is_for_writes THEN ARRAY(SELECT relation FROM held WHERE mode IN ('RowExclusiveLock', 'AccessExclusiveLock'))
         ELSE ARRAY(SELECT relation FROM held) END))";
-/// The user's functions with these names or numbers. Languages 12 to 14 are the internal one, C and SQL.
+/// The user's functions with these names or numbers. Languages 12 to 14 are the internal one, C and SQL. Two of
+/// PostgreSQL's extensions have stable functions in C that run SQL, which they are given whole or in pieces.
 ///
 /// One recursive query would find all at once. But its estimated cost makes PostgreSQL compile it, for seconds.
 const FUNCTIONS: &str = "
@@ -56,13 +58,17 @@ const FUNCTIONS: &str = "
                SELECT concat(':funcid ', aggtransfn::oid, ' :funcid ', aggfinalfn::oid) FROM pg_aggregate WHERE aggfnoid = p.oid)),
            oid, proparallel = 's' AND provolatile <> 'i' AND prolang > 13 AS is_for_workers,
            provolatile = 'v' AND prolang NOT IN (12, 14) AND lanname <> 'plpgsql' AS is_foreign,
-           lanname = 'plpgsql' AS is_procedural, prolang > 14 AND lanname <> 'plpgsql' AS is_unreadable
+           lanname = 'plpgsql' AS is_procedural, prolang > 14 AND lanname <> 'plpgsql' AS is_unreadable,
+           proname::text, CASE WHEN probin ~ 'tablefunc|pgxml' AND prosrc ~ '^(crosstab|connectby|xpath_table)'
+                               THEN prosrc ~ '^crosstab' END AS takes_whole_queries
     FROM pg_proc p, LATERAL (SELECT lanname FROM pg_language l WHERE l.oid = prolang) AS language WHERE oid >= 16384 AND (proname = ANY($2::text[]::name[]) OR oid = ANY($3))";
 /// The names of PostgreSQL's own functions and tables.
 const BUILT_IN: &str = "SELECT proname::text FROM pg_proc WHERE oid = ANY($1)
                         UNION ALL SELECT oid::regclass::text FROM pg_class WHERE oid = ANY($1)";
 /// The tables and views with these names or numbers, and domains, whose checks have none.
 const NAMED: &str = "= ANY(ARRAY(SELECT oid FROM pg_class WHERE relname = ANY($2::text[]::name[])) || $3::oid[] || 0::oid)";
+/// The beginnings of the names of functions that read tables and views which no name in the code shows.
+pub const EXPORTERS: [&str; 3] = ["table_to_xml", "schema_to_xml", "database_to_xml"];
 /// How many levels of SQL within strings it reads.
 const DEPTH_MAX: usize = 8;
 const FIRST_USER_ID: u32 = 16384;
@@ -94,6 +100,15 @@ enum Tables {
     All,
     /// Those that it names, as far as they are only read.
     Named,
+    /// All, as far as they are only read.
+    Readable,
+}
+
+/// A function of an extension's that runs SQL.
+struct Runner {
+    id: u32,
+    name: String,
+    takes_whole_queries: bool,
 }
 
 #[derive(Default)]
@@ -164,7 +179,11 @@ impl Code {
 
     /// The same for one that will run read-only. It is whole only if its [`Visibility`] is.
     pub async fn named_by(query: Query<'_>, connection: &Connection) -> Result<Self, Trouble> {
-        Self::read(query, connection, Tables::Named).await
+        let code = Self::read(query, connection, Tables::Named).await?;
+        match code.has_any_beginning(&EXPORTERS) {
+            true => Self::read(query, connection, Tables::Readable).await,
+            false => Ok(code),
+        }
     }
 
     async fn read(
@@ -179,10 +198,12 @@ impl Code {
             Tables::Locked => ("= ANY(ARRAY(SELECT relation FROM held) || 0::oid)", "true"),
             Tables::All => ("IS NOT NULL", "true"),
             Tables::Named => (NAMED, "(id = 0 OR NOT is_for_writes)"),
+            Tables::Readable => ("IS NOT NULL", "(id = 0 OR NOT is_for_writes)"),
         };
         let attached = &ATTACHED.replace("$NEAR", near).replace("$KIND", kind);
         let (is_unlocked, mut found) = (tables != Tables::Locked, BTreeSet::new());
         let (mut pieces, mut deferred) = (Vec::new(), Vec::new());
+        let (mut trees, mut runners, mut given) = (Vec::new(), Vec::new(), BTreeSet::new());
         if tables != Tables::Named {
             for row in connection.query(attached, &[&is_unlocked]).await? {
                 let piece: (String, String, bool) = (row.get(0)?, row.get(1)?, false);
@@ -203,6 +224,20 @@ impl Code {
                 code.has_row_marks |= tree.contains("{ROWMARKCLAUSE");
                 code.has_parsed_writes |= ids_in(&tree, &[":commandType"]).any(|it| it != 1);
                 code.add(source, is_procedural, 0);
+                trees.push(tree);
+            }
+            for runner in
+                runners.iter().filter(|_| matches!(tables, Tables::Named | Tables::Readable))
+            {
+                let Some(texts) = code.queries_of(runner, query, &trees) else {
+                    code.visibility = Visibility::Hidden;
+                    continue;
+                };
+                let texts = texts.into_iter().filter(|it| given.insert(it.clone()));
+                pieces.extend(texts.map(|it| (it, String::new(), false)));
+            }
+            if !pieces.is_empty() {
+                continue;
             }
             words.extend(code.names.iter().cloned());
             let (new_words, new_ids) =
@@ -226,6 +261,10 @@ impl Code {
                     if row.get("is_unreadable")? {
                         code.visibility = Visibility::Hidden;
                     }
+                    if let Some(takes_whole_queries) = row.get("takes_whole_queries")? {
+                        let (id, name) = (row.get("oid")?, row.get("proname")?);
+                        runners.push(Runner { id, name, takes_whole_queries });
+                    }
                     pieces.push((row.get(0)?, row.get(1)?, row.get("is_procedural")?));
                 }
             }
@@ -237,6 +276,25 @@ impl Code {
             code.add(column::<&str>(&rows)?.join(","), false, 0);
         }
         Ok(Self { ids, ..code })
+    }
+
+    /// What it makes this function run. Nothing unless all of that is constant.
+    fn queries_of(
+        &self,
+        runner: &Runner,
+        query: Query<'_>,
+        trees: &[String],
+    ) -> Option<Vec<String>> {
+        let mut all = Vec::new();
+        let sources = self.sources.iter().map(String::as_str).chain([query.text]);
+        for dynamic in sources.flat_map(|it| queries_given_to(&runner.name, it)) {
+            let Dynamic::Constant(text) = dynamic else { return None };
+            all.push(text);
+        }
+        for tree in trees {
+            all.extend(texts_given_to(runner.id, tree)?);
+        }
+        (runner.takes_whole_queries || all.is_empty()).then_some(all)
     }
 
     fn add(&mut self, source: String, is_procedural: bool, depth: usize) {
@@ -263,6 +321,10 @@ impl Code {
 
     pub fn has_any(&self, names: &[&str]) -> bool {
         names.iter().any(|&it| self.names.contains(it))
+    }
+
+    pub fn has_any_beginning(&self, beginnings: &[&str]) -> bool {
+        self.names.iter().any(|name| beginnings.iter().any(|it| name.starts_with(it)))
     }
 
     pub fn is_dynamic(&self) -> bool {

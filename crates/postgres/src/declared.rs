@@ -68,12 +68,29 @@ pub fn made_by_tree(tree: &str) -> impl Iterator<Item = Option<String>> {
 }
 
 fn first_arguments(tree: &str, function: &str) -> impl Iterator<Item = Option<String>> {
-    let name = |call: &str| {
-        let first = call.split_once(":args (")?.1.strip_prefix("{CONST ")?.split_once('}')?.0;
-        let numbers = first.split_once('[')?.1.split_whitespace();
-        // A text begins with its length. Its bytes may be printed as signed.
-        let bytes = numbers.filter_map(|it| it.parse::<i16>().ok()).map(|it| it as u8).skip(4);
-        Some(String::from_utf8_lossy(&Vec::from_iter(bytes)).to_ascii_lowercase())
-    };
+    let name =
+        |call: &str| Some(take_text(&mut call.split_once(":args (")?.1)?.to_ascii_lowercase());
     tree.split(function).skip(1).map(name)
+}
+
+/// All the texts that parsed code gives to this function. Nothing if it computes one.
+pub fn texts_given_to(function: u32, tree: &str) -> Option<Vec<String>> {
+    let mut texts = Vec::new();
+    for call in tree.split(&format!(":funcid {function} ")).skip(1) {
+        let mut arguments = call.split_once(":args (")?.1;
+        while !arguments.starts_with(')') {
+            texts.push(take_text(&mut arguments)?);
+        }
+    }
+    Some(texts)
+}
+
+/// Reads the next of a call's parsed arguments, if that is a constant.
+fn take_text(arguments: &mut &str) -> Option<String> {
+    let (constant, rest) = arguments.strip_prefix("{CONST ")?.split_once('}')?;
+    *arguments = rest.trim_start();
+    let numbers = constant.split_once('[')?.1.split_whitespace();
+    // A text begins with its length. Its bytes may be printed as signed.
+    let bytes = numbers.filter_map(|it| it.parse::<i16>().ok()).map(|it| it as u8).skip(4);
+    Some(String::from_utf8_lossy(&Vec::from_iter(bytes)).into())
 }

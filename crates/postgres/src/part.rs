@@ -266,7 +266,9 @@ impl Part {
                 Action::Run { locks_reads: false } => {
                     Box::pin(locking.outlasting_suspects(locking.run_unlocked(query))).await
                 }
-                Action::RunWithoutTables => Box::pin(locking.run_without_tables(query)).await,
+                Action::RunWithoutTables { is_unlisted } => {
+                    Box::pin(locking.run_without_tables(query, is_unlisted)).await
+                }
                 Action::Describe => {
                     let types = query.relayed.map_or(&[][..], |it| it.types);
                     locking.describe_statement(query.text, types).await

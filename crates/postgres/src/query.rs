@@ -33,7 +33,10 @@ pub enum Action {
         locks_reads: bool,
     },
     /// Run it, and refuse it if it uses a table of the user's.
-    RunWithoutTables,
+    RunWithoutTables {
+        /// Its client has no right to the rows, so it must not even begin to read them.
+        is_unlisted: bool,
+    },
     /// Only say what parameters and columns it has.
     Describe,
     /// Run it as it is: it is the proxy's own, and reads no table.

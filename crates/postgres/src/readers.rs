@@ -99,7 +99,9 @@ pub fn write_by_reader() -> Trouble {
 fn escape(code: &Code, query: Query<'_>) -> Option<String> {
     let sources = || code.sources.iter().map(String::as_str);
     let commands = sources().flat_map(commands_in).chain(commands_in(query.text).take(1));
-    let may_leave_mode = code.has_any(&[MODE]) && !query.begins_with(&["show"])
+    // A setting's name has no case, even in quotes.
+    let may_leave_mode = code.names.iter().any(|it| it.eq_ignore_ascii_case(MODE))
+        && !query.begins_with(&["show"])
         || code.has_any(&["pg_settings"]) && code.has_any(&["update"])
         || code.settings_made.iter().any(|it| it.as_ref().is_none_or(|it| it == MODE))
         || code.sources.iter().any(|it| may_set_mode(it, None))
@@ -126,8 +128,11 @@ fn may_set_mode(source: &str, query: Option<Query<'_>>) -> bool {
             _ => String::from_utf8(declared?.into()).ok(),
         }
     };
+    // A parameter's type may drop what is no part of a name, as `char` does with spaces.
+    let is_in_name = |it: char| it.is_alphanumeric() || "_.$".contains(it);
     let is_other = |argument: Lexeme| {
-        name_in(argument).is_some_and(|it| !it.eq_ignore_ascii_case(MODE) && !it.contains('\\'))
+        name_in(argument)
+            .is_some_and(|it| !it.eq_ignore_ascii_case(MODE) && it.chars().all(is_in_name))
     };
     let lexemes = Vec::from_iter(lex(source));
     let calls = lexemes

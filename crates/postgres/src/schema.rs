@@ -36,22 +36,36 @@ const MAY_USE_OWN_TYPES: &str = "
             SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384)))
         OR EXISTS (SELECT FROM pg_type WHERE typname = ANY($1::text[]::name[]) AND oid >= 16384
                    AND (typrelid = 0 OR (SELECT relkind FROM pg_class c WHERE c.oid = typrelid) = 'c'))";
-/// To `ALTER` one of these changes [`FUNCTIONS`]. The counts cannot tell that from making one, or from dropping a table.
-const ALTERED: [&str; 5] = ["collation", "domain", "schema", "text", "type"];
-/// The tables whose readers PostgreSQL would let a change pass: those that may have got an heir, and with `$1` those
-/// whose schema may have got another name. `$2` is the table of commits.
+/// To `ALTER` or `DROP` one of these changes [`FUNCTIONS`]. The counts cannot tell that from making one, or from dropping a table.
+const ALTERED: [&str; 6] = ["collation", "domain", "owned", "schema", "text", "type"];
+/// The tables whose readers PostgreSQL would let a change pass: those that may have got an heir, with `$1` those
+/// whose schema may have got another name, and those in `public` or its search path that a relation of its own may hide. `$2` is the table of commits.
 const UNGUARDED: &str = "
     WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
     SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class t
     WHERE oid >= 16384 AND oid <> $2 AND (
         relkind = 'r' AND relhassubclass AND (oid, 'ShareUpdateExclusiveLock') IN (TABLE held)
         OR $1 AND relkind IN ('r', 'p') AND has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE')
-           AND relnamespace IN (SELECT n.oid FROM pg_namespace n WHERE age(n.xmin) <= 0))
+           AND relnamespace IN (SELECT n.oid FROM pg_namespace n WHERE age(n.xmin) <= 0)
+        OR relkind IN ('r', 'p') AND relnamespace IN (
+               SELECT n.oid FROM pg_namespace n WHERE nspname = ANY(current_schemas(false) || 'public'::name))
+           AND EXISTS (SELECT FROM pg_class new WHERE new.relname = t.relname AND new.oid <> t.oid
+                       AND age(new.xmin) <= 0 AND (new.oid, 'AccessExclusiveLock') IN (TABLE held))
+           AND has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE'))
       AND NOT EXISTS (SELECT FROM held WHERE relation = t.oid AND mode IN ('ExclusiveLock', 'AccessExclusiveLock'))
     ORDER BY oid";
 
 /// The beginnings of names that may read it.
-const READERS: [&str; 6] = [
+const READERS: [&str; 15] = [
+    "database_to_xml",
+    "json_populate_record",
+    "jsonb_populate_record",
+    "regclass",
+    "regnamespace",
+    "regproc",
+    "regrole",
+    "regtype",
+    "schema_to_xml",
     "pg_",
     "information_schema",
     "to_reg",
@@ -123,7 +137,7 @@ impl Locking<'_> {
                 strings.iter().map(String::as_str).chain([text]).any(|text| {
                     lex(text)
                         .zip(lex(text).skip(1))
-                        .any(|(verb, it)| verb.is("alter") && it.is_any(kinds))
+                        .any(|(verb, it)| verb.is_any(&["alter", "drop"]) && it.is_any(kinds))
                 })
             })
         };

@@ -13,7 +13,7 @@ use tokio_postgres::error::SqlState;
 
 use crate::{
     Sql,
-    code::{Code, Visibility},
+    code::{Code, EXPORTERS, Visibility},
     connection::Trouble,
     locking::{Locking, READ_ONLY},
     outsiders::{self, NO_WORKERS},
@@ -32,6 +32,20 @@ const REFUSAL: &str = "this connection has logged in with amalgam.unjoined_write
 
 /// Ids below 16384 are PostgreSQL's own.
 const WAITS: &str = "SELECT FROM pg_locks WHERE pid = $1 AND NOT granted AND (relation IS NULL OR relation >= 16384)";
+/// The same for the tables, views and sequences on which it has a lock. `$1` is the table of commits.
+const HELD: &str =
+    "SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384 AND relation <> $1";
+/// The beginnings of names by which the catalog tells of rows: their statistics, other clients' statements, and the
+/// numbers of sequences.
+const TELLTALES: [&str; 7] = [
+    "lo_get",
+    "lo_open",
+    "pg_get_sequence_data",
+    "pg_largeobject",
+    "pg_sequence_last_value",
+    "pg_sequences",
+    "pg_stat",
+];
 /// Between two looks at a statement that has not ended.
 const PAUSE: Duration = Duration::from_millis(50);
 /// The same for one that is only described. Its client may be preparing it for later joins, which is no mistake.
@@ -62,17 +76,43 @@ pub async fn until_blocked(sql: &Sql, action: Action) {
     }
 }
 
-/// Whether it may have tried to write, and caught the error. PostgreSQL refuses a write before that leaves any trace.
-fn may_hide_refusal(code: &Code) -> bool {
-    let catches = |source: &String| {
-        lex(source).zip(lex(source).skip(1)).any(|(it, next)| it.is("exception") && next.is("when"))
-    };
-    code.visibility == Visibility::Hidden || code.sources.iter().any(catches) && code.may_write()
-}
-
 impl Locking<'_> {
+    /// Whether it may have tried to write, and caught the error. PostgreSQL refuses a write before that leaves any trace.
+    async fn may_hide_refusal(&self, query: Query<'_>, code: &Code) -> Result<bool, Trouble> {
+        let catches = |source: &String| {
+            lex(source)
+                .zip(lex(source).skip(1))
+                .any(|(it, next)| it.is("exception") && next.is("when"))
+        };
+        // The error has freed the locks by which views and policies are found, so those go by their names.
+        Ok(code.visibility == Visibility::Hidden
+            || code.sources.iter().any(catches)
+                && (code.may_write() || Code::named_by(query, self.connection).await?.may_write()))
+    }
+
+    /// Whether a statement that has not run could tell of a row: by its answer, its error, or the time that it takes.
+    /// What the database's own functions read shows only afterwards.
+    async fn may_tell_of_rows(&self, query: Query<'_>) -> Result<bool, Trouble> {
+        let connection = self.connection;
+        let code = Code::named_by(query, connection).await?;
+        if query.begins_with(&["do"])
+            || code.is_dynamic()
+            || code.has_any_beginning(&TELLTALES)
+            || code.has_any_beginning(&EXPORTERS)
+        {
+            return Ok(true);
+        }
+        // Parsing locks all that it names.
+        query.parse_afresh(connection).await?;
+        Ok(!connection.query(HELD, &[&connection.file.table]).await?.is_empty())
+    }
+
     /// Runs a statement that may write nothing, and refuses it if it turns out to have used a table.
-    pub async fn run_without_tables(&self, query: Query<'_>) -> Result<Done, Trouble> {
+    pub async fn run_without_tables(
+        &self,
+        query: Query<'_>,
+        is_unlisted: bool,
+    ) -> Result<Done, Trouble> {
         let (connection, refused) =
             (self.connection, || Err(Trouble::Refused(Reason::Vetoed, REFUSAL.into())));
         if query.begins_with(&["insert", "update", "delete", "merge", "lock"]) {
@@ -86,6 +126,9 @@ impl Locking<'_> {
         self.catch_up_with(&Reach::default()).await?;
         self.vet_reader(query, true).await?;
         self.command(&format!("SAVEPOINT amalgam; {NO_WORKERS}; {READ_ONLY}")).await?;
+        if is_unlisted && Box::pin(self.may_tell_of_rows(query)).await? {
+            return refused();
+        }
         let before = Scans::look_at_any_level(connection).await?;
         let done = match query.run(connection).await {
             Err(trouble) if trouble.is(&SqlState::READ_ONLY_SQL_TRANSACTION) => return refused(),
@@ -100,7 +143,7 @@ impl Locking<'_> {
         let done = done?;
         outsiders::check(connection, query).await?;
         let code = Code::after(query, connection).await?;
-        if may_hide_refusal(&code)
+        if Box::pin(self.may_hide_refusal(query, &code)).await?
             || !outsiders::tables_in_reach(connection, &code, query).await?.is_empty()
         {
             return refused();

@@ -15,6 +15,8 @@ pub const QUERY_RUNNERS: [(&str, &[u32]); 5] = [
 ];
 /// PL/pgSQL's command, and PL/Python's function.
 const EXECUTE: &str = "execute";
+/// That command follows one of these, and a variable may then be called `function`.
+const BEFORE_EXECUTE: [&str; 8] = [";", "begin", "else", "for", "in", "loop", "query", "then"];
 /// These make one name or one string of any value.
 const QUOTERS: [(&str, &str); 3] =
     [("quote_ident", "%I"), ("quote_literal", "%L"), ("quote_nullable", "%L")];
@@ -74,12 +76,34 @@ pub fn dynamic_in(source: &str, is_procedural: bool) -> Vec<Dynamic> {
     all
 }
 
+/// Each use of this function of an extension's, all of whose arguments are queries.
+pub fn queries_given_to(function: &str, source: &str) -> Vec<Dynamic> {
+    let mut all = Vec::new();
+    for strings in readings(source) {
+        let lexemes = Vec::from_iter(lex(";").chain(lex_as(source, strings)));
+        for (place, pair) in lexemes.windows(2).enumerate() {
+            match &lexemes[place + 2..] {
+                _ if pair[1].name() != function || pair[0].is("as") => {}
+                [open, rest @ ..] if open.is("(") => {
+                    all.extend(until(rest, &[")"]).split(|it| it.is(",")).map(expression))
+                }
+                // `(a).f` is `f(a)`.
+                _ if pair[0].is(".") => all.push(Dynamic::Hidden),
+                _ => {}
+            }
+        }
+    }
+    all
+}
+
 /// `GRANT EXECUTE ON`, and a trigger's `EXECUTE FUNCTION f()`.
 fn is_in_definition(former: Lexeme, rest: &[Lexeme]) -> bool {
     match rest {
         [next, ..] if next.is("on") => former.is_any(&["for", "grant", "revoke"]),
         [next, _, sign, ..] if next.is_any(&["function", "procedure"]) => {
-            sign.is_any(&["(", "."]) && rest[1].kind != Kind::Sign
+            sign.is_any(&["(", "."])
+                && rest[1].kind != Kind::Sign
+                && !former.is_any(&BEFORE_EXECUTE)
         }
         _ => false,
     }
@@ -195,6 +219,7 @@ fn dynamic_sql_is_hidden_unless_its_form_is_spelled() {
     for source in [
         "EXECUTE script",
         "EXECUTE function",
+        "EXECUTE function OPERATOR(pg_catalog.||) ''",
         "EXECUTE 'TABLE ' || name",
         "EXECUTE reverse('1 TCELES')",
         "EXECUTE format('TABLE %s', name)",

@@ -14,7 +14,9 @@ mod lexer;
 mod statements;
 
 pub use self::{
-    dynamic::{Dynamic, QUERY_RUNNERS, dynamic_in, dynamic_pattern, is_dynamic_name},
+    dynamic::{
+        Dynamic, QUERY_RUNNERS, dynamic_in, dynamic_pattern, is_dynamic_name, queries_given_to,
+    },
     lexer::{Kind, Lexeme, Strings, lex, lex_as},
     statements::{
         commands_in, depends_on_strings, first_word, names_in, spelled_out, split, split_as, words,

@@ -78,13 +78,16 @@ pub fn names_in(text: &str) -> impl Iterator<Item = String> {
 /// Each word that may begin a statement in SQL or PL/pgSQL, in lower case.
 pub fn commands_in(source: &str) -> impl Iterator<Item = String> {
     readings(source).flat_map(move |strings| {
-        let formers = lex(";").chain(lex_as(source, strings));
-        let pairs = formers.zip(lex_as(source, strings));
-        let begins = |(former, it): &(Lexeme, Lexeme)| {
-            it.kind == Kind::Word
-                && former.is_any(&[";", "atomic", "begin", "else", "loop", "then"])
+        let lexemes = Vec::from_iter(lex(";").chain(lex_as(source, strings)).chain(lex(";")));
+        let begins = |around: &&[Lexeme]| {
+            // Before one of these it is a variable that is assigned, or a column within `CASE`.
+            let is_name = around[2].is_any(&["else", "end", "when"])
+                || around[2].kind == Kind::Sign && !around[2].is_any(&["%", "(", ";"]);
+            around[1].kind == Kind::Word
+                && around[0].is_any(&[";", "atomic", "begin", "else", "loop", "then"])
+                && !is_name
         };
-        pairs.filter(begins).map(|it| it.1.text().into_owned())
+        Vec::from_iter(lexemes.windows(3).filter(begins).map(|it| it[1].text().into_owned()))
     })
 }
 
@@ -93,11 +96,8 @@ pub fn commands_in(source: &str) -> impl Iterator<Item = String> {
 pub fn spelled_out(text: &str) -> String {
     let (mut all, mut level) = (text.to_owned(), vec![text.to_owned()]);
     for _ in 0..DEPTH_MAX {
-        let may_hide = |it: &&String| {
-            it.contains(['\\', '&']) || it.contains('\'') && it.contains(['\n', '\r'])
-        };
         let mut inner = Vec::new();
-        for text in level.iter().filter(may_hide) {
+        for text in level.iter().filter(|it| may_hide_word(it)) {
             for lexeme in readings(text).flat_map(|it| lex_as(text, it)) {
                 let value = match lexeme.kind {
                     Kind::QuotedName => lexeme.name().into_owned(),
@@ -116,6 +116,18 @@ pub fn spelled_out(text: &str) -> String {
         level = inner;
     }
     all
+}
+
+/// Whether it may have an escape, or a string that goes on after its quote. A statement is asked this many times, and
+/// may have megabytes, so each search is for one character, which is far quicker.
+fn may_hide_word(text: &str) -> bool {
+    let may_join = |gap: &str| {
+        let rest = gap.trim_start_matches([' ', '\t', '\x0b', '\x0c']);
+        rest.starts_with(['\n', '\r']) && rest.trim_start().is_empty()
+            || ["--", "/*"].iter().any(|it| rest.trim_start().starts_with(it))
+    };
+    let has_lines = text.contains('\n') || text.contains('\r');
+    text.contains('\\') || text.contains('&') || has_lines && text.split('\'').skip(1).any(may_join)
 }
 
 #[cfg(test)]
@@ -151,6 +163,15 @@ mod tests {
     }
 
     #[test]
+    fn a_variable_or_a_column_is_no_command() {
+        let source = "BEGIN load := CASE WHEN a THEN copy ELSE cluster END; NOTIFY a; ANALYZE (VERBOSE); CHECKPOINT";
+        assert_eq!(
+            Vec::from_iter(commands_in(source)),
+            ["begin", "notify", "analyze", "checkpoint"]
+        );
+    }
+
+    #[test]
     fn no_spelling_hides_a_word() {
         for text in [
             r#"SELECT U&"pg_n\006ftify"()"#,
@@ -158,9 +179,12 @@ mod tests {
             r"DO E'BEGIN \x6eotify a; END'",
             r"DO 'BEGIN \156otify a; END'",
             "DO 'BEGIN not'\n'ify a; END'",
+            "DO 'BEGIN not' \r -- '\n'ify a; END'",
+            "DO 'BEGIN EXECUTE ''not''\n''ify a''; END'",
         ] {
             assert!(spelled_out(text).contains("notify"), "{text}");
         }
+        assert!(!may_hide_word("INSERT INTO t VALUES ('a', ''),\n('b',\n'c')"));
         assert!(names_in(r"SELECT '\'', hidden() --'").any(|it| it == "hidden"));
     }
 }

@@ -460,14 +460,11 @@ impl Session {
         client: &mut Client,
     ) -> Result<Done, Report> {
         self.renew_rights().await?;
-        // The statistics have values from the tables, and other clients' statements.
-        let query = Query { text: &statement.text, parameters: &[], relayed: None };
-        if self.is_unlisted() && query.mentions("pg_stat") {
-            return Err(unlisted());
-        }
         if self.must_join_first() {
             let is_unlisted = self.is_unlisted();
-            let done = self.relay(statement, binding, Action::RunWithoutTables, client).await;
+            let done = self
+                .relay(statement, binding, Action::RunWithoutTables { is_unlisted }, client)
+                .await;
             return done.map_err(|it| {
                 if is_unlisted && unjoined::is_refusal(&it) { unlisted() } else { it }
             });

@@ -174,6 +174,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "stands: postgres-default-tls-verifies-nothing")]
+    fn a_server_on_another_machine_is_verified_by_default() {
+        let is_trusted = read("host=db.example").is_ok_and(|it| it.0.mode < Mode::VerifyCa);
+        assert!(!is_trusted, "stands: postgres-default-tls-verifies-nothing");
+    }
+
+    #[test]
     fn options_that_would_verify_less_than_they_seem_to_are_refused() {
         for address in [
             "sslmode=verify",

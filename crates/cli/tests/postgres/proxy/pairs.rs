@@ -259,3 +259,38 @@ async fn no_change_to_a_tables_family_or_name_passes_its_readers() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_name_keeps_its_meaning_while_its_reader_is_open() {
+    let site = Site::start().await;
+    let hide = "CREATE TABLE a.plain AS SELECT 1 AS id, 7 AS c";
+    let add = "ALTER TABLE loose ADD x int";
+    for (read, write) in [
+        ("SELECT c FROM plain WHERE id = 1", hide),
+        ("SELECT to_json(x) FROM moods x", "ALTER TABLE a.far RENAME TO moods"),
+        ("SELECT 1.5::small", "DROP DOMAIN small; CREATE DOMAIN public.small AS numeric"),
+        ("SELECT '(01)'::point2", "DROP TYPE point2; CREATE TYPE public.point2 AS (x text)"),
+        ("SELECT 'loose'::regclass::oid", "CREATE TABLE a.loose ()"),
+        ("SELECT json_populate_record(NULL::loose, '{}')", add),
+        ("SELECT schema_to_xml('b', true, true, '')", "CREATE TABLE b.new AS SELECT 1 AS n"),
+    ] {
+        let around_read = ["SET LOCAL search_path = a, public", ""];
+        let pair = Pair { read, write, around_read, ..Pair::default() };
+        assert!(site.conflicts(pair).await, "{pair:#?}");
+        site.assert_one_waits(pair).await;
+        site.assert_one_waits(Pair { is_write_first: true, ..pair }).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "stands: postgres-name-changes-its-meaning")]
+async fn no_table_hides_one_that_is_only_in_its_readers_search_path() {
+    let Site { reader, writer, .. } = &Site::start().await;
+    let read = "SELECT count(*) FROM far";
+    assert_eq!(
+        ask(reader, &format!("BEGIN; SET LOCAL search_path = public, a; {read}")).await,
+        "2"
+    );
+    ask(writer, "SET LOCAL lock_timeout = 1; CREATE TABLE far ()").await;
+    assert_eq!(ask(reader, read).await, "2", "stands: postgres-name-changes-its-meaning");
+}

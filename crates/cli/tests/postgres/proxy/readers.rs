@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use amalgam_postgres::tokio_postgres::types::Type;
+
 use super::{PASSWORD, Proxy, ask, sessions::expect};
 use crate::{
     fleet::{Fleet, bump, get},
@@ -90,6 +92,10 @@ async fn a_reader_cannot_reach_what_read_only_mode_allows() {
         "SELECT pg_logical_emit_message(false, 'a', 'b')",
         "DO $$BEGIN DEALLOCATE raw1; PREPARE raw1 AS UPDATE cells SET n = 5; END$$",
         "DO $$BEGIN EXECUTE 'DEALLOCATE ' || lower('ALL'); END$$",
+        r#"DO $$BEGIN RESET "TRANSACTION_READ_ONLY"; PERFORM setval('numbers', 7); END$$"#,
+        "DO $$DECLARE function text = 'NOTIFY a'; BEGIN EXECUTE function OPERATOR(pg_catalog.||) ''; END$$",
+        "SELECT table_to_xml(('inner' || '_view')::regclass, true, true, '')",
+        "SELECT schema_to_xml('public', true, true, '')",
         "DO $$BEGIN DO 'BEGIN RESET transaction_read_only; END'; PERFORM setval('numbers', 7); END$$",
     ] {
         for way in [
@@ -104,12 +110,36 @@ async fn a_reader_cannot_reach_what_read_only_mode_allows() {
             );
         }
     }
+    let padded = "SELECT set_config($1, NULL, true), setval('numbers', 7)";
+    reader.query_typed(padded, &[(&"transaction_read_only ", Type::BPCHAR)]).await.unwrap_err();
     expect(&other, &[("SELECT is_called FROM numbers", "f")]).await;
     expect(
         &reader,
         &[("SELECT total()", "10"), ("SELECT set_config('app.a', 'b', true) FROM cells", "b")],
     )
     .await;
+}
+
+#[tokio::test]
+async fn no_extension_runs_for_a_reader_what_it_may_not_run_itself() {
+    let (fleet, proxy) = start("").await;
+    fleet.session(1, "postgres").await.batch_execute("CREATE EXTENSION tablefunc").await.unwrap();
+    let pivot = |query: &str| format!("SELECT b FROM crosstab({query}) AS t (a int, b bool)");
+    let (harmless, signal) = ("'SELECT 1, 1, true'", "'SELECT 1, 1, pg_cancel_backend(0)'");
+    fleet.alter(&format!("CREATE VIEW report AS {}", pivot(harmless))).await;
+    fleet.alter(&format!("CREATE VIEW signal AS {}", pivot(signal))).await;
+    let reader = proxy.connect_with("password=peek").await.unwrap();
+    for text in [
+        &*pivot(signal),
+        &pivot(&format!("{harmless}, 'SELECT pg_cancel_backend(0)'")),
+        &pivot(&format!("lower({signal})")),
+        "TABLE signal",
+        &format!("SELECT ({signal}::text).crosstab2"),
+        "SELECT FROM connectby('cells', 'id', 'n', '1', 0) AS t (a int, b int, c int)",
+    ] {
+        assert_eq!(ask(&reader, text).await, REFUSED, "{text}");
+    }
+    expect(&reader, &[(&pivot(harmless), "t"), ("TABLE report", "t")]).await;
 }
 
 #[tokio::test]
@@ -130,7 +160,7 @@ async fn a_list_of_callers_covers_work_outside_a_join() {
     if !nix::unistd::geteuid().is_root() {
         return println!("skipped: it needs root, to connect as another user");
     }
-    let (fleet, proxy) = start("").await;
+    let (fleet, proxy) = start("CREATE SEQUENCE numbers; CREATE VIEW shown AS SELECT 1").await;
     let login = format!(
         "host=127.0.0.1 port={} user=clerk dbname=postgres password={PASSWORD}",
         proxy.port
@@ -152,11 +182,19 @@ async fn a_list_of_callers_covers_work_outside_a_join() {
         get(0),
         format!("SET LOCAL amalgam.unjoined_writes = allowed; {}", bump(0)),
         "TABLE pg_stats".into(),
+        "TABLE pg_sequences".into(),
+        "TABLE shown".into(),
+        "SELECT query_to_xml('TABLE pg_s' || 'tats', true, true, '')".into(),
+        "SELECT table_to_xml(('pg_s' || 'tats')::regclass, true, true, '')".into(),
+        "SELECT ('is ' || last_value)::int FROM numbers".into(),
+        format!("DO $$BEGIN RAISE '%', ({SUM}) USING ERRCODE = '40001'; END$$"),
+        "SET statement_timeout = '1s'; SELECT pg_sleep(n + 2) FROM cells".into(),
     ] {
         let said = as_nobody(&text).await;
         assert!(said.contains("access.calls"), "{text}: {said}");
     }
     assert_eq!(as_nobody("SELECT 1").await, "1\n");
+    assert!(as_nobody(r"\dt").await.contains("cells"));
     set_policy(&fleet.cluster, 1, "[access.calls.db]\nreaders = [\"65534\"]");
     assert!(as_nobody(&bump(0)).await.contains("read-only"));
     assert_eq!(as_nobody(SUM).await, "0\n");

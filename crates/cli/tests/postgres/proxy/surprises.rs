@@ -29,11 +29,17 @@ async fn a_function_cannot_swallow_the_refusal_of_its_write_outside_a_join() {
     let (fleet, proxy) = Proxy::start().await;
     let catching =
         |body: &str| format!("DO $$BEGIN {body}; EXCEPTION WHEN OTHERS THEN NULL; END$$");
-    let schema = "CREATE SEQUENCE numbers; CREATE FUNCTION add() RETURNS void LANGUAGE sql AS $$SELECT nextval('numbers')$$";
+    let schema = "CREATE SEQUENCE numbers; CREATE FUNCTION add() RETURNS void LANGUAGE sql AS $$SELECT nextval('numbers')$$;
+                  CREATE VIEW added AS SELECT add() IS NULL";
     fleet.alter(schema).await;
     let client = proxy.joining().await;
-    for body in [&*bump(0), "PERFORM add()", "TRUNCATE cells", "EXECUTE reverse('sllec ETACNURT')"]
-    {
+    for body in [
+        &*bump(0),
+        "PERFORM add()",
+        "PERFORM * FROM added",
+        "TRUNCATE cells",
+        "EXECUTE reverse('sllec ETACNURT')",
+    ] {
         assert_eq!(ask(&client, &catching(body)).await, REFUSED, "{body}");
     }
     expect(&client, &[(&catching("PERFORM 1 / 0"), "")]).await;
