@@ -1,6 +1,7 @@
 //! The restart gate of four replicas: what may happen to them, and what must hold.
 //!
 //! The tests that begin with `by_default` are of the gate as it is without `disks_are_never_restored`.
+//! Those with `hearing_all` add a rule that the product still lacks: see journal/hearing-all-four.md.
 //! The others are of the rules that both gates share, and of what the one with the timeout survives.
 
 mod protocol;
@@ -76,6 +77,8 @@ enum Rule {
     RebootIsNoReplacement,
     /// An empty replica that has heard of only two logs needs both to be current.
     LastTwoMustBeCurrent,
+    /// A start without a marker hears everybody, since one that vouches may have been rolled back.
+    RebootHearsAll,
 }
 
 #[derive(Clone, Debug)]
@@ -95,6 +98,8 @@ struct Gate {
     old_copy_outbids: bool,
     /// It has markers and replacements, and no timeout.
     has_defaults: bool,
+    /// Nothing rules out that a machine was rolled back unawares.
+    doubts_vouchers: bool,
 }
 
 impl Gate {
@@ -110,6 +115,7 @@ impl Gate {
             everybody_is_heard: false,
             old_copy_outbids: false,
             has_defaults: false,
+            doubts_vouchers: false,
         }
     }
 
@@ -161,7 +167,8 @@ impl Gate {
         let live = || (0..HOSTS).filter(|&it| it != dead).map(|it| &group.replicas[it]);
         if self.has_defaults {
             let is_replaced = self.faults.contains(&Replace) && live().any(|it| it.replaces);
-            return is_replaced || live().filter(|it| !it.vouches()).count() > 1;
+            let unproven_max = usize::from(!self.doubts_vouchers);
+            return is_replaced || live().filter(|it| !it.vouches()).count() > unproven_max;
         }
         live().any(|it| it.disk.empty) && live().filter(|it| it.role == Role::AtGate).count() > 1
     }
@@ -407,8 +414,21 @@ fn by_default(faults: &[Fault], campaigns_max: u8) -> Gate {
     Gate { has_defaults: true, ..Gate::new(faults, campaigns_max).with_everybody_heard() }
 }
 
+fn hearing_all(faults: &[Fault], campaigns_max: u8) -> Gate {
+    Gate { doubts_vouchers: true, ..by_default(faults, campaigns_max) }
+}
+
+#[test]
+fn hearing_all_any_two_faults_are_safe_and_it_waits_only_where_it_must() {
+    assert_any_two_faults_are_borne(hearing_all);
+}
+
 #[test]
 fn by_default_any_two_faults_are_safe_and_it_waits_only_where_it_must() {
+    assert_any_two_faults_are_borne(by_default);
+}
+
+fn assert_any_two_faults_are_borne(gate: fn(&[Fault], u8) -> Gate) {
     let pairs = [
         [RollBack, RollBack],
         [RollBack, Resume],
@@ -420,9 +440,9 @@ fn by_default_any_two_faults_are_safe_and_it_waits_only_where_it_must() {
         [Replace, Resume],
     ];
     for faults in pairs {
-        assert_eq!(broken_property(by_default(&faults, 0).with_progress()), None, "{faults:?}");
+        assert_eq!(broken_property(gate(&faults, 0).with_progress()), None, "{faults:?}");
     }
-    assert_eq!(broken_property(by_default(&[Revert], 1)), None);
+    assert_eq!(broken_property(gate(&[Revert], 1)), None);
 }
 
 #[test]
@@ -446,12 +466,24 @@ fn by_default_every_rule_is_needed() {
     assert_eq!(broken_property(gate.without(Rule::RebootIsNoReplacement)), Some(PROGRESS));
 }
 
-/// See journal/bugs/cloned-machine-beside-a-bad-disk.md.
 #[test]
-fn by_default_a_machine_that_is_cloned_or_set_back_is_not_safe_beside_a_bad_disk() {
-    for first in [Fault::Clone, Revert] {
-        assert_eq!(broken_property(by_default(&[first, RollBack], 0)), Some(DURABLE));
+fn hearing_all_a_machine_that_is_cloned_or_set_back_is_safe_beside_a_bad_disk() {
+    for machine in [Fault::Clone, Revert] {
+        for faults in [[machine, RollBack], [RollBack, machine], [machine, Wipe], [Wipe, machine]] {
+            assert_eq!(broken_property(hearing_all(&faults, 0)), None, "{faults:?}");
+        }
+        let careless = hearing_all(&[machine, RollBack], 0).without(Rule::RebootHearsAll);
+        assert_eq!(broken_property(careless), Some(DURABLE), "{machine:?}");
     }
+}
+
+// Known issue: journal/bugs/cloned-machine-beside-a-bad-disk.md
+#[test]
+#[should_panic(expected = "stands: cloned-machine-beside-a-bad-disk")]
+fn by_default_a_clone_that_boots_is_safe_beside_a_bad_disk() {
+    assert_eq!(broken_property(by_default(&[Fault::Clone], 0)), None);
+    let broken = broken_property(by_default(&[Fault::Clone, RollBack], 0));
+    assert_eq!(broken, None, "stands: cloned-machine-beside-a-bad-disk");
 }
 
 #[test]

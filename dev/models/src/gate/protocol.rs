@@ -384,7 +384,8 @@ impl Group {
         *noted = (*noted).max(*mine);
         let is_patient = asker.disk.empty && rules.keeps(Rule::EmptyWaitsForAll)
             || rules.everybody_is_heard && rules.keeps(Rule::AllWaitForAll);
-        let doubts = asker.replaces && rules.keeps(Rule::ReplacementAsksAgain);
+        let doubts =
+            asker.replaces && rules.keeps(Rule::ReplacementAsksAgain) || asker.hears_all(rules);
         let proof = is_patient.then_some(match peer.vouches() && !doubts {
             false => Proof::MayBeOld { started: peer.started, made: self.faults },
             true => Proof::Current { started: peer.started },
@@ -431,7 +432,7 @@ impl Replica {
             && disk.empty
             && logs().count() == needed
             && logs().any(|it| !it.vouches);
-        let is_enough = vouchers.count() >= needed && !self.replaces
+        let is_enough = vouchers.count() >= needed && !self.replaces && !self.hears_all(rules)
             || valid.len() == HOSTS - 1 && logs().count() >= needed && !rests_on_one_disk;
         let best = logs().map(|it| it.disk.log).max()?;
         let term = valid.iter().map(|it| it.disk.term).fold(disk.term, u8::max);
@@ -455,6 +456,10 @@ impl Replica {
         };
         *self = Self { host, role: Role::Follower, disk, started, ..Self::default() };
         Some(())
+    }
+
+    fn hears_all(&self, rules: &Gate) -> bool {
+        rules.doubts_vouchers && !self.marked && rules.keeps(Rule::RebootHearsAll)
     }
 
     pub fn vouches(&self) -> bool {
