@@ -258,4 +258,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [One source for a host's config](one-source-for-a-hosts-config.md) | How do rights outlive a restore? | One function gives the config, and drops no restriction |
 | [One rule for lost copies](one-rule-for-lost-copies.md) | When may a copy of a service open? | If nothing can have lost a later one, or on the operator's word |
 | [The limits of security](security-limits-weighed.md) | Which stated limits are holes? | A verdict on each |
-| Changed tests, of [stores](changed-tests-stores.md), [joins](changed-tests-joins.md), [PostgreSQL](changed-tests-postgres.md) and [the operator's tools](changed-tests-operator.md) | Is each as strict as before? | Each change, with its reason |
+| [Unjoined writes in Python](unjoined-writes-in-python.md) | What keeps a framework's other connections from committing alone? | They are refused while a transaction is current, unless marked |
+| [No scans](no-scans.md) | How does an event find its transactions? | By an index that may name too many |
+| [One pager](one-pager.md) | How is bulk data copied over a slow link? | In pages that follow the link's speed |
+| Changed tests, of [Java](changed-tests-java.md), [frameworks](changed-tests-frameworks.md), [limits](changed-tests-limits.md), [stores](changed-tests-stores.md), [joins](changed-tests-joins.md), [PostgreSQL](changed-tests-postgres.md) and [the operator's tools](changed-tests-operator.md) | Is each as strict as before? | Each change, with its reason |

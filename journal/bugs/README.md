@@ -11,7 +11,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [No backup can be taken while a running host is out of reach, or an added host's guardian is down](backup-needs-every-running-host.md) | open |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
+|  | [A handler that has not joined, and takes every path below its own, does its work for the handshake](catch-all-handler-works-for-the-handshake.md) | open |
 |  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | open |
+|  | [A daemon stops all the transactions of a lost server in one turn](crowd-is-stopped-in-one-turn.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A fleet of hundreds can jam under full load when many hosts fail or starve at once](deaths-still-swamp-a-wide-fleet.md) | open |
 |  | [An asyncio owner that reads `tx.id` before its first reply can fail with no fault, beside a large call](early-id-fails-beside-large-calls.md) | open |
@@ -25,11 +27,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A log that has met its disk's limit keeps more files at rest than one that never has](idle-log-keeps-the-spares-of-a-shortage.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
 |  | [A Java program is refused, until an operator accepts it, after a migration has made one of its PostgreSQL tables anew outside its pools](java-outside-migration-is-taken-for-a-restore.md) | open |
-|  | [A Java cycle lasts until a deadline if it passes a MariaDB pool with another default database, an outside reader, or a PostgreSQL row's second sharer](java-pool-misses-rare-waits.md) | open |
 |  | [On PostgreSQL, Java transactions at the default level run one at a time, so a long one holds up the others](java-postgres-transactions-take-turns.md) | open |
 |  | [After an abort, a Java transaction that is in MariaDB's `SLEEP()` can keep its rows for 2 s](java-sleeping-statement-is-ended-late.md) | open |
 |  | [A Java cycle lasts until a deadline if it passes through a resource that is registered unchecked](java-waits-outside-the-pools-are-not-seen.md) | open |
-|  | [A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when MariaDB does not say who holds its lock or after a plain `suspend`](java-waits-that-mariadb-hides.md) | open |
+|  | [A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when its database does not say who holds its lock or after a plain `suspend`](java-waits-that-mariadb-hides.md) | open |
+|  | [A process that is killed loses its commit hooks, although their transaction commits](killed-process-loses-commit-hooks.md) | open |
 |  | [One transaction's large redo delays the other decisions of its host](large-redo-delays-other-decisions.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
@@ -42,16 +44,19 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | open |
 |  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | open |
 |  | [A service without a standby that has outgrown its disk refuses all writes, and `status` does not show it](outgrown-service-is-not-shown.md) | open |
+|  | [A FastAPI dependency that owns a transaction sends 200 before its commit, unless it has the right scope](owning-dependency-answers-before-its-commit.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
 |  | [A planned move of a service aborts the transactions that take over 50 ms as `failure`](planned-move-aborts-its-users.md) | open |
 |  | [Far past the limit of a key with early locks, most plans use up their tries](plans-far-past-the-limit-spend-their-tries.md) | open |
+|  | [Unless told otherwise, the PostgreSQL adapter does not verify its server, and goes on without TLS](postgres-default-tls-verifies-nothing.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
 |  | [A PostgreSQL statement that locks a whole table waits until maintenance of that table has ended](postgres-maintenance-holds-up-a-scan.md) | open |
+|  | [A new PostgreSQL table can hide one that an open transaction has read, if that is not in `public` or in the migration's search path](postgres-name-changes-its-meaning.md) | open |
 |  | [The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`](postgres-orm-read-after-commit-is-refused.md) | open |
 |  | [A PostgreSQL aggregate or join can count a row that a session which bypasses the adapter adds and removes while that statement runs](postgres-outside-row-comes-and-goes.md) | open |
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
-|  | [A deadlock through a PostgreSQL row's second sharer can be missed if the writer names no key, and shares that row too](postgres-sharer-of-one-of-several-rows.md) | open |
+|  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | open |
 |  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
 |  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | open |
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
@@ -63,6 +68,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
 |  | [Three logs of a group whose files are restored from backups lose a commit unnoticed, if their machines have rebooted](restored-files-go-unnoticed.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
+|  | [A flow can still overwrite what its own call has changed in the background](setter-that-reads-overwrites-a-background-call.md) | open |
 |  | [A worker that gets a handler's write past the standard queues can apply it after the abort](shared-helper-writes-after-an-abort.md) | open |
 |  | [On a busy machine, plans with very short deadlines can end as `unknown` or `failure`, and not as `timeout`](short-plans-end-as-unknown.md) | open |
 |  | [A host with a slow link holds its owners back if no other host calls it](slow-link-needs-callers.md) | open |
@@ -80,6 +86,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Two bad disks and a power loss can stall a group of four although all its hosts are back](two-bad-disks-beside-a-laggard.md) | open |
 |  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | open |
 |  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | open |
+|  | [A Rust or Java owner that does not wait for its task commits the half that is done](unseen-helper-commits-half.md) | open |
+|  | [A write that the Python package does not watch commits by itself, and stays after the abort around it](unwatched-python-write-commits-alone.md) | open |
 |  | [A group of four whose machines reboot stays closed while half of the fleet is down](whole-group-waits-for-the-fleet.md) | open |
 |  | [400 daemons that share four cores need 10 to 19 s to open after a reboot of all](wide-reboot-on-few-cores.md) | open |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | open |
@@ -129,6 +137,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](any-fault-excused-any-failure.md) | fixed |
 |  | [Any server could keep a stopped PostgreSQL service from starting](any-server-could-mark-a-log.md) | fixed |
 |  | [With early locks, a write after a vetoed append does nothing, and can crash the store](append-after-a-vetoed-one-is-dropped.md) | fixed |
+|  | [A request that has joined over ASGI, or a store's handler, writes SQL that commits by itself](asgi-request-writes-without-joining.md) | fixed |
 |  | [The audit excused whole runs from two of its rules](audit-excused-whole-runs.md) | fixed |
 |  | [The audit called a timeout of the votes a missed deadline](audit-forgot-the-votes-time.md) | fixed |
 |  | [A flow overwrites what its own call has changed in the background](background-call-is-overwritten.md) | fixed |
@@ -252,6 +261,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Django's cache keeps a page that shows an aborted write](django-cache-keeps-an-aborted-page.md) | fixed |
 |  | [Django runs its `on_commit` hooks for joined work that then aborts](django-commit-hook-runs-for-an-abort.md) | fixed |
 |  | [Django's `on_commit` hooks are dropped without a word if their transaction commits and has only read](django-drops-a-readers-hooks.md) | fixed |
+|  | [A joined Django request got 503 if the transaction that set its time zone aborted](django-login-aborts-before-the-join.md) | fixed |
 |  | [With `ATOMIC_REQUESTS`, a transaction commits without the work that Django has rolled back](django-rolls-joined-work-back-in-silence.md) | fixed |
 |  | [Without the middleware, a `@joined` Django view does its work for the handshake, and keeps it](django-view-works-for-the-handshake.md) | fixed |
 | H15 | [Removing the dead host that a group waited for was refused, because the group waited](documented-cure-was-refused.md) | fixed |
@@ -293,6 +303,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A stream of server-sent events that fails halfway is retried](failed-event-stream-is-retried.md) | fixed |
 |  | [A user directory that failed took its users' rights away](failed-lookup-revoked-rights.md) | fixed |
 |  | [A Python transaction is vetoed for the error of another under the same `gather`](failed-sibling-vetoes-a-transaction.md) | fixed |
+|  | [A Python transaction commits half of a thread that has failed, or of a task whose children made its calls](failed-thread-commits-half.md) | fixed |
 |  | [After the last resort from a busy host's whole log, its guardians falsely say that commits may be lost](false-alert-after-a-last-resort.md) | fixed |
 |  | [A member that returned during a reopening raised the alert about lost commits](false-alert-after-a-reopening.md) | fixed |
 |  | [`AmalgamMajorityWasBehind` fired after disks had been replaced in turn](false-alert-of-old-disks.md) | fixed |
@@ -348,6 +359,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a rollback, the gateway gave wrong outcomes to clients on other machines](gateway-client-outlives-a-rollback.md) | fixed |
 |  | [The gateway commits although its client has not read a call's rejection](gateway-commits-past-an-uncounted-rejection.md) | fixed |
 |  | [A gateway exits if it starts, or takes over, while its daemon is away](gateway-exits-while-its-daemon-restarts.md) | fixed |
+|  | [A gateway's client that gives no `status` commits after a rejection that it took for a success](gateway-hides-a-rejection-without-a-status.md) | fixed |
 |  | [A request that is sent to the gateway again runs twice, and commits](gateway-runs-a-repeated-request-twice.md) | fixed |
 |  | [After a restart, the gateway calls a reader aborted that it had called committed](gateway-takes-back-a-commit.md) | fixed |
 |  | [The gateway takes equal calls in turn for a repeat, if others run beside them](gateway-takes-sequential-calls-for-a-repeat.md) | fixed |
@@ -441,12 +453,14 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A MariaDB session whose client has vanished keeps a Java commit prepared for hours](java-half-open-session-blocks-recovery.md) | fixed |
 |  | [A Java transaction can see half of a commit through a full-text search in a MariaDB view or routine whose text its pool has not read](java-hidden-fulltext-search-sees-a-mix.md) | fixed |
 |  | [A Java transaction can see half of a commit through a full-text search that its user cannot see, if the same statement spells another that does not run](java-hidden-search-takes-anothers-place.md) | fixed |
+|  | [A suspended Java transaction goes on after its inner one has changed a PostgreSQL function, enum or table that it had read](java-inner-transaction-changes-a-definition.md) | fixed |
 |  | [`setTransactionIsolation` in a Java transaction on MariaDB succeeds and does nothing](java-isolation-setter-does-nothing.md) | fixed |
 |  | [A Java pool serves half of a dump in a new MariaDB, whose ids are those of the former one](java-load-into-a-new-server-passes.md) | fixed |
 |  | [A Java pool may serve an unfinished load into another server](java-load-into-another-server-may-pass.md) | fixed |
 |  | [A Java transaction that sets a role in PostgreSQL stays prepared after its commit](java-local-role-leaves-a-commit-prepared.md) | fixed |
 |  | [A Java transaction that turns `synchronous_commit` off votes before its standby has the branch](java-local-synchronous-commit-skips-the-standby.md) | fixed |
 |  | [A Java pool goes on with a database that has lost commits](java-lost-commit-goes-unnoticed.md) | fixed |
+|  | [A read of MariaDB through a Java pool misses an acknowledged commit if it is spelled unusually, or its session has a weaker level](java-mariadb-read-is-not-recognised.md) | fixed |
 |  | [A Java transaction is a deadlock's victim because another cluster uses the same id](java-other-cluster-makes-a-false-victim.md) | fixed |
 |  | [A Java pool for a database other than MariaDB, MySQL and PostgreSQL does not notice a lost commit](java-other-database-loses-a-commit-unnoticed.md) | fixed |
 |  | [A statement of another thread commits by itself after its Java transaction's rollback](java-parallel-statement-commits-after-rollback.md) | fixed |
@@ -456,6 +470,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java transaction can see half of a commit if the proxy writes its table through a function in C that borrows another's rights](java-pool-cannot-read-functions-in-c.md) | fixed |
 |  | [After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL](java-pool-cannot-start-beside-its-prepared-branch.md) | fixed |
 |  | [A Java transaction can see half of a commit if the proxy writes its table through a function that a default, check, policy or view calls for a definer](java-pool-misses-a-write-by-a-default.md) | fixed |
+|  | [A Java cycle lasts until a deadline if it passes a MariaDB pool with another default database, an outside reader, or a PostgreSQL row's second sharer](java-pool-misses-rare-waits.md) | fixed |
 |  | [A Java transaction sees half of a commit if the proxy's role writes its table through a view or a SECURITY DEFINER function](java-pool-misses-the-proxys-indirect-write.md) | fixed |
 |  | [A Java pool takes a restore for its program's migration, or the reverse](java-pool-mistakes-who-replaced-a-table.md) | fixed |
 |  | [A Java pool refuses a promoted synchronous standby that has every commit](java-pool-refuses-a-sound-standby.md) | fixed |
@@ -466,6 +481,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a restart of PostgreSQL, Java's `transact` fails once for each idle connection](java-postgres-restart-fails-later-work.md) | fixed |
 |  | [A Java transaction that reads PostgreSQL sees half of a commit, and commits](java-postgres-snapshot-misses-a-commit.md) | fixed |
 |  | [A MariaDB procedure that handles a deadlock commits the rest of its work outside its Java transaction](java-procedure-hides-a-deadlock-and-bills-twice.md) | fixed |
+|  | [Through a Java pool, a row outlives its abort if a routine that is granted to PUBLIC writes a MariaDB table without XA](java-public-routine-outlives-an-abort.md) | fixed |
 |  | [A read on a Java pool outside any transaction misses an acknowledged commit](java-read-outside-a-transaction-misses-a-commit.md) | fixed |
 |  | [After a planned switchover of MariaDB, a Java pool's read goes to the former primary, and misses an acknowledged commit](java-read-stays-on-a-demoted-primary.md) | fixed |
 |  | [A driver that connects anew commits statements of an aborted Java transaction](java-reconnecting-driver-bills-twice.md) | fixed |
@@ -480,6 +496,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java program's plain full-text search is vetoed if another database on its server has a full-text table](java-search-is-vetoed-for-a-strangers-table.md) | fixed |
 |  | [Half of an enlisted PostgreSQL branch commits if the program asks its XAConnection for a second handle](java-second-handle-rolls-back-an-enlisted-branch.md) | fixed |
 |  | [In a Java pool for PostgreSQL, SET TRANSACTION cannot change the level after another SET, or import a snapshot](java-set-transaction-fails-after-another-set.md) | fixed |
+|  | [A setting of MariaDB changes what a Java pool's own queries return, so that an update is lost](java-settings-change-the-pools-queries.md) | fixed |
 |  | [A silent database holds a Java commit's rows in a sound one](java-silent-database-holds-up-the-other.md) | fixed |
 |  | [MariaDB's snapshot conflict comes out of Java's `transact` with no retry](java-snapshot-conflict-is-not-retried.md) | fixed |
 |  | [Java's `transact` passes on a stale rejection if Spring has marked the transaction](java-spring-rejection-is-not-confirmed.md) | fixed |
@@ -490,7 +507,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java transaction's status stays active after its abort](java-status-stays-active-after-the-deadline.md) | fixed |
 |  | [A cycle through a Java query with a fetch size lasts until a deadline](java-streamed-read-hides-a-cycle.md) | fixed |
 |  | [A Java transaction that needs a server's lock from the one that it has suspended waits until a deadline, unless Spring suspended that and the program has an XA resource](java-suspension-is-not-reported.md) | fixed |
+|  | [A Java transaction's write to PostgreSQL outlives its abort if the pool misreads the script that commits it](java-text-hides-a-commit.md) | fixed |
 |  | [Java threads that share a transaction's connection lose an update](java-threads-lose-an-update.md) | fixed |
+|  | [One call lowers a Java transaction's isolation level below its pool's, so that it can see half of a commit](java-transaction-lowers-its-level.md) | fixed |
 |  | [A Java transaction that nobody ends is never freed](java-transaction-never-ended.md) | fixed |
 |  | [A Java transaction waits for its own turn in PostgreSQL, or shares that of one which another thread has resumed](java-turn-is-shared-wrongly.md) | fixed |
 |  | [A Java rollback in the middle of a `COPY` hangs for ever](java-unfinished-copy-hangs-the-rollback.md) | fixed |
@@ -505,6 +524,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The word "execute" in a trigger of a cascading child table vetoes every Java transaction](java-word-in-a-trigger-vetoes-every-table.md) | fixed |
 |  | [Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's `XAResource` or shares the program's connection](java-wrapped-recovery-needs-autocommit.md) | fixed |
 |  | [Parallel parts of a blocking Python owner can lose an update if each reads through a job of a thread pool](job-that-reads-through-a-job-loses-an-update.md) | fixed |
+|  | [A joined connection lacked the options and listeners of the others, and wrote to another schema](joined-connection-loses-its-options.md) | fixed |
 |  | [The simulator took the outcomes that a host must remember for garbage](judge-left-out-the-outcomes.md) | fixed |
 |  | [The simulator called a server late at the instant at which it woke from a pause](judge-looked-as-a-server-woke.md) | fixed |
 |  | [The simulator called a host well although its disk had just refused it a file](judge-missed-a-brief-full-disk.md) | fixed |
@@ -623,6 +643,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | G5 | [Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts](old-disks-that-lack-a-run.md) | fixed |
 |  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | fixed |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |
+|  | [The answer to an old poll used up a follower's cue for its entries, so that a rush broke almost no cycle](old-poll-used-up-a-repair.md) | fixed |
 |  | [Once the daemons were upgraded, a proxy of 0.3.0 refused a service's own writes for good](old-proxy-refuses-writes-after-an-upgrade.md) | fixed |
 |  | [A store of 0.3.0 lets a newer owner overwrite what its own task has just changed](old-store-misses-an-owner-beside-its-task.md) | fixed |
 | H16 | [On a busy host, a transaction could wait over 5 s to begin while newer ones passed it](old-waiters-begin-last.md) | fixed |
@@ -667,7 +688,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Python owner beside its own task, and greenlets, are vetoed even under `transact`](owner-and-child-are-vetoed-for-good.md) | fixed |
 |  | [After a VM rollback and a power loss, an owner can be told that its calls committed when others did](owner-is-told-of-another-historys-calls.md) | fixed |
 |  | [A handler's pool job could outlive its abort if an owner began later in the same Python process](owners-hook-hides-a-handlers-job.md) | fixed |
-|  | [A FastAPI dependency that follows the manual sends 200 before its commit](owning-dependency-answers-before-its-commit.md) | fixed |
+|  | [A FastAPI middleware that owns a transaction around `call_next` is always vetoed](owning-middleware-is-always-vetoed.md) | fixed |
 |  | [The udev rule waited for a reboot, and probes failed with only IPv6](package-and-container-miss-devices.md) | fixed |
 |  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write.](parallel-calls-lose-an-unlocked-functions-update.md) | fixed |
 |  | [Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object.](parallel-calls-lose-an-unnoticed-update.md) | fixed |
@@ -712,8 +733,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A transaction that reads PostgreSQL's catalog or a sequence can see both sides of another's commit](postgres-catalog-is-not-locked.md) | fixed |
 |  | [A statement whose error was caught did not count as its flow's read](postgres-caught-error-hides-a-read.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](postgres-caught-insert.md) | fixed |
+|  | [Outside a join, a function still swallowed the refusal of a write that a view made for it](postgres-caught-refusal-behind-a-view.md) | fixed |
 |  | [Outside a join, a function that caught all errors swallowed the refusal of its write](postgres-caught-refusal-drops-a-write.md) | fixed |
 |  | [The service exited if it started while its database allowed no connections](postgres-closed-database-ends-the-service.md) | fixed |
+|  | [A reader could not call a function that had a variable or a column named `load`, `copy` or `cluster`](postgres-column-passes-for-a-command.md) | fixed |
 |  | [A commit that was finished at a former primary was missed at its successor](postgres-commit-finished-at-a-former-primary.md) | fixed |
 |  | [A commit just after `pg_restore --clean` hid the loss of earlier commits for good](postgres-commit-hides-a-restore-in-place.md) | fixed |
 |  | [SQL that computes the name of `dblink` or `max_parallel_workers` reads without a lock](postgres-computed-dblink-reads-unlocked.md) | fixed |
@@ -778,10 +801,12 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Two transactions missed each other's locks if their sessions printed a table's name differently](postgres-locks-go-by-names.md) | fixed |
 |  | [With more transactions than connections, Django's requests committed nothing](postgres-login-jams-a-full-pool.md) | fixed |
 | H10 | [A cycle through the pool outlived all its victims](postgres-long-queue-for-the-pool.md) | fixed |
+|  | [An INSERT of several megabytes held up the proxy's other clients for seconds again](postgres-long-script-is-read-many-times.md) | fixed |
 |  | [A commit through the proxy raised no error and stored nothing, after a nested block had failed](postgres-nested-block-loses-the-commit.md) | fixed |
 | W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](postgres-new-column.md) | fixed |
 |  | [After `ALTER ROLE .. SET`, transactions got the old or the new default by chance](postgres-new-default-reaches-some-transactions.md) | fixed |
 |  | [A PostgreSQL table got its first heir, and with it new rows, while others had locked its keys or values](postgres-new-heir-is-a-phantom.md) | fixed |
+|  | [One transaction could read two different tables, or types, by one name](postgres-new-table-hides-a-locked-one.md) | fixed |
 |  | [A deadlock went unseen while PostgreSQL had no free connection](postgres-no-free-connection.md) | fixed |
 |  | [A statement's notices were lost if it failed](postgres-notices-before-an-error-are-lost.md) | fixed |
 |  | [A `DROP TABLE` beside reads of that table ended the proxy's process](postgres-null-kills-the-proxy.md) | fixed |
@@ -811,6 +836,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A PostgreSQL handler that has only locked rows cannot always reject](postgres-reader-cannot-reject.md) | fixed |
 |  | [A caller that may only read could write, by replacing one of the adapter's prepared statements](postgres-reader-replaces-a-statement.md) | fixed |
 |  | [A PostgreSQL reader saw a function from before a migration, and rows from after it](postgres-reader-sees-half-of-a-migration.md) | fixed |
+|  | [A reader could still set a sequence back, or end other sessions](postgres-reader-slips-past-the-check.md) | fixed |
 |  | [A reader that had waited long for a row was made to wait as a writer, and became the victim of a cycle that was none](postgres-reader-waits-as-a-writer.md) | fixed |
 |  | [Readers of one row kept its writer waiting until its deadline](postgres-readers-starve-a-writer.md) | fixed |
 |  | [A reader of `amalgam_commits` stopped every vote](postgres-reading-the-commits-table-stops-all-writers.md) | fixed |
@@ -844,7 +870,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A client's `SET` could run a second statement on the proxy's own connection](postgres-setting-carries-a-statement.md) | fixed |
 |  | [Through the PostgreSQL proxy, a session setting that dynamic SQL made ended with its transaction if no statement, code or small table spelled its name](postgres-setting-that-nothing-spells.md) | fixed |
 | H10 | [A cycle through a row's sharer was not seen while its writer still waited for the table](postgres-sharer-behind-a-scan.md) | fixed |
-|  | [A deadlock through a PostgreSQL row's second sharer was missed if no key named the row, and its writer shared it too or that sharer waited in the same database](postgres-sharer-of-an-unknown-row.md) | fixed |
 | H10 | [A cycle through a row's second sharer is not seen if no key names the row](postgres-sharer-without-a-key.md) | fixed |
 |  | [One connection that a firewall had forgotten stopped all logins to the proxy](postgres-silent-connection-stops-logins.md) | fixed |
 |  | [With warnings turned off, a vote was cast that no standby had](postgres-silent-standby.md) | fixed |
@@ -868,6 +893,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A trigger that a deferred trigger put off again ran after other servers had let go](postgres-trigger-deferred-again.md) | fixed |
 |  | [After `ROLLBACK TO`, a dropped partition changed what the transaction had read](postgres-undone-read-misses-a-definition.md) | fixed |
 |  | [The proxy committed the writes of rows that a client had never fetched](postgres-unfetched-rows-commit-their-writes.md) | fixed |
+|  | [A user whom the list of callers left out could read any row through the proxy](postgres-unlisted-user-reads-through-an-error.md) | fixed |
 |  | [A job with unlocked reads could give a table an heir, past that table's readers](postgres-unlocked-heir-passes-a-reader.md) | fixed |
 |  | [An unlocked PostgreSQL statement missed a commit in an inheriting table, or one that a partition's trigger reads](postgres-unlocked-read-misses-an-heir.md) | fixed |
 |  | [A crash emptied an unlogged table, and so undid half of a commit](postgres-unlogged-table-loses-a-commit.md) | fixed |
@@ -898,6 +924,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Python's `Door.enter` returns although its work was rejected, so half of a transaction commits](python-door-hides-a-rejection.md) | fixed |
 | H17 | [After a fork, the death of a Python owner or server went unnoticed](python-fork.md) | fixed |
 | W15 | [A Python gateway that passed on the headers of a response aborted every time](python-gateway-receipt.md) | fixed |
+|  | [Python lets an unjoined write pass by asyncpg, after a late import, or in a nested block](python-guard-misses-unjoined-writes.md) | fixed |
 | H20 | [A Python `Host` that nobody held kept its connection for ever](python-host-leaks-connection.md) | fixed |
 | H18 | [A large transaction could never commit in the Python store](python-large-transaction.md) | fixed |
 |  | [Half of a streamed body's work commits behind middleware that is inside `Join`](python-middleware-hides-an-error.md) | fixed |
@@ -909,6 +936,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Python transaction committed without a write or a call that lacked its `await`](python-unawaited-write.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](python-veto-after-commit.md) | fixed |
 | L8 | [A Python server lost the write of a late call in a transaction that committed](python-voided-vote.md) | fixed |
+|  | [In Python, a write on a connection that had not joined stayed after an abort, and each retry repeated it](python-write-beside-a-transaction-commits-alone.md) | fixed |
+|  | [A worker that takes its items by `asyncio.wait_for` applies a write after the abort](queued-write-escapes-by-wait-for.md) | fixed |
 |  | [A Python server's worker applies a queued write after its transaction has aborted](queued-write-outlives-its-abort.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](quota-took-the-reserve.md) | fixed |
 |  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure`, and is retried](raised-304-becomes-a-failure.md) | fixed |
@@ -923,6 +952,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A reboot started a superseded copy of a host again](reboot-starts-a-superseded-copy.md) | fixed |
 |  | [After a whole fleet has rebooted, each host links to every other before it opens](rebooted-fleet-links-all-hosts.md) | fixed |
 |  | [Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard](reboots-hid-a-missing-run.md) | fixed |
+|  | [A receipt that work with an idempotency key had saved was `unknown` for ever, with no fault](receipt-of-keyed-work-is-never-resolved.md) | fixed |
 |  | [With no fault, a call's reply is held until an unrelated parallel call returns, and the transaction times out if that call waits for the owner](recheck-holds-a-reply-behind-a-slow-call.md) | fixed |
 |  | [Parallel calls abort as `failure` while a link that none of them uses is cut](recheck-needs-a-link-that-no-call-uses.md) | fixed |
 |  | [In a half-upgraded fleet with no fault, a veto is now and then reported as `failure`](recheck-through-an-old-host-hides-a-veto.md) | fixed |
@@ -1114,6 +1144,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a restore or the last resort, the shell's `outcome` and `amalgam abort` still call an acknowledged commit aborted](shell-and-abort-call-a-lost-commit-aborted.md) | fixed |
 |  | [`amalgam shell` changed the white space in a request, and misread scripts with CR line ends](shell-changes-the-request.md) | fixed |
 |  | [A comment in a shell script hides the line after U+2028](shell-comment-hides-a-line.md) | fixed |
+|  | [At a terminal, the shell committed the first 4,095 bytes of a longer line](shell-commits-a-line-that-was-cut-off.md) | fixed |
 |  | [The shell commits the rest of a pasted transaction after its first call has failed](shell-commits-the-rest-after-an-abort.md) | fixed |
 |  | [`shell --host` denies the host whose socket it was given](shell-denies-its-own-host.md) | fixed |
 |  | [A shielded task that waits for a cancelled one keeps its aborted transaction's locks for ever](shielded-task-keeps-an-aborts-locks.md) | fixed |
@@ -1121,6 +1152,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`fleet show` and `status` passed a host that an unfinished removal had closed](show-says-all-is-well-of-a-closed-host.md) | fixed |
 |  | [A second operator's `fleet show` undid a restore](show-undoes-a-restore.md) | fixed |
 |  | [systemd left a daemon down that SIGHUP had killed](sighup-keeps-the-daemon-down.md) | fixed |
+|  | [SIGTERM lost Django's `on_commit` hooks, although their transaction committed](sigterm-loses-commit-hooks.md) | fixed |
 |  | [A host without guardians took a far peer for a full network once its near peer missed a ping](silent-near-peer-passed-for-a-queue.md) | fixed |
 |  | [If the first server of a connection string goes silent, the PostgreSQL adapter never reaches the promoted second one.](silent-primary-hides-its-successor.md) | fixed |
 |  | [The simulator reported an id as issued twice when a plan moved to a machine that had just been set back](sim-begins-on-a-set-back-machine.md) | fixed |
@@ -1163,6 +1195,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Parallel parts that each check a key and then increment it are vetoed even under `transact`](sound-parallel-work-is-vetoed-for-good.md) | fixed |
 |  | [After a restart of the daemon, a waiting process takes a name from the running one](spare-splits-a-programs-pools.md) | fixed |
 |  | [A replica filled a gap from spares although the holder only had yet to find the record](spares-taken-during-a-readback.md) | fixed |
+|  | [SQLAlchemy's `after_commit` listeners ran for joined work that then aborted](sqlalchemy-after-commit-runs-for-an-abort.md) | fixed |
 |  | [Redo was refused for a disk that had room again](stale-free-space-refused-redo.md) | fixed |
 |  | [A stall at hot keys turns away owners that do not retry](stall-refuses-owners-without-retries.md) | fixed |
 |  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | fixed |
@@ -1259,6 +1292,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An uneven network held owners back](uneven-network-holds-back-owners.md) | fixed |
 |  | [An old copy that restarted twice could outrank its successor by chance](unheard-resumption-steps-over-a-copy.md) | fixed |
 | H20 | [The unit stopped restarting a daemon that had failed for five seconds](unit-gives-up.md) | fixed |
+|  | [After a rollback, what Python's `OutcomeUnknown` gave an owner to keep resolved to another history's commit](unknown-outcome-names-only-the-id.md) | fixed |
 |  | [One call that waited for the pledge of an abort held up the calls to every server of its host](unpledged-abort-held-up-all-calls.md) | fixed |
 | H13 | [A sector that could not be read kept its host down for good](unreadable-sector.md) | fixed |
 |  | [A function's local setting lasts for the proxy's session if a later statement calls another function with a SET of it that never runs, so the next transaction sees another tenant's rows.](unrun-set-makes-a-local-setting-last.md) | fixed |
@@ -1284,6 +1318,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An empty disk beside an old one did not name the last resort](wait-did-not-name-the-last-resort.md) | fixed |
 | W6 | [A request for a lock outlived its call, and a transaction that waited for nobody was aborted as a deadlock](wait-outlives-call.md) | fixed |
 |  | [On a host without a majority, calls waited until their deadlines for the locks of a transaction that had aborted](waiters-hung-behind-an-unpledged-abort.md) | fixed |
+|  | [A waiting gateway or proxy could make a daemon of 0.4.0 log its store as stateless](waiting-gateway-enrols-a-store-as-stateless.md) | fixed |
 |  | [A waiting process of a service with standbys says nothing, and `amalgam services` does not show a waiting gateway](waiting-process-says-nothing.md) | fixed |
 |  | [A `fleet show --wait` that is waiting while the hosts are restored removes a host again](waiting-show-undoes-a-restore.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](waits-outlast-a-servers-part.md) | fixed |

@@ -63,6 +63,8 @@ struct Follower {
     unanswered: u32,
     /// How often entries have gone again. A poll that left before the last time cannot show that those are lost.
     repairs: u32,
+    /// It has answered only such a poll since its last retry.
+    awaits_repair: bool,
     /// It has probed, and is answered when a majority has answered this round.
     awaits_round: Option<u64>,
 }
@@ -291,7 +293,8 @@ impl Group {
         self.node.note_commit_known(from, polled.commit);
         self.node.unthrottle(from);
         let is_current = polled.repairs.is_none_or(|it| it >= follower.repairs);
-        if std::mem::take(&mut follower.unanswered) > 0 && is_current {
+        follower.awaits_repair |= std::mem::take(&mut follower.unanswered) > 0;
+        if is_current && std::mem::take(&mut follower.awaits_repair) {
             follower.repairs = follower.repairs.wrapping_add(1);
             self.node.repair(from);
         }
