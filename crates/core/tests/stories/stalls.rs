@@ -321,6 +321,12 @@ fn a_guardian_that_restarts_while_the_others_disks_are_slow_costs_no_term() {
 
 #[test]
 fn a_guardian_that_restarts_while_another_catches_up_costs_no_term() {
+    restart_a_guardian_beside_a_laggard(&[400]);
+    restart_a_guardian_beside_a_laggard(&[200, 200]);
+}
+
+/// The laggard's disk takes one step after each of these pauses.
+fn restart_a_guardian_beside_a_laggard(pauses_ms: &[u64]) {
     let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
     let (owner, store) = (stage.owner(0), stage.server(6, "store"));
     stage.warm_up(owner, &[store]);
@@ -329,8 +335,8 @@ fn a_guardian_that_restarts_while_another_catches_up_costs_no_term() {
     let txn = stage.work(owner, &[store], Vote::Recoverable);
     stage.crash(1);
     stage.restart_daemon(3);
-    for _ in 0..2 {
-        stage.pass_ms(200);
+    for &ms in pauses_ms {
+        stage.pass_ms(ms);
         stage.step_disks();
     }
     stage.pass_ms(400);

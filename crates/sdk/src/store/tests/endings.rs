@@ -77,3 +77,15 @@ fn a_large_reader_that_is_called_again_after_its_vote_starts_anew() {
     while rig.wait_for_machine() {}
     assert_eq!(rig.machine.locks().held(id(1)), 1);
 }
+
+// Known issue: journal/bugs/large-checkpoint-freezes-its-store.md
+#[test]
+#[should_panic(expected = "stands: large-checkpoint-freezes-its-store")]
+fn the_locks_of_a_large_transaction_reach_its_heir_in_many_short_steps() {
+    let mut rig = Rig::with_large_transaction();
+    rig.tell(Bequeath { txn: id(1), committed: true, heir: id(2) });
+    let at_once = rig.machine.locks().held(id(2));
+    while rig.wait_for_machine() {}
+    assert_eq!(rig.machine.locks().held(id(2)), KEYS);
+    assert!(at_once < KEYS / 2, "stands: large-checkpoint-freezes-its-store");
+}

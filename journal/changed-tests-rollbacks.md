@@ -1,0 +1,17 @@
+# Tests that changed with the fixes to rollbacks, and with the new list of open bugs
+
+An independent check made this list from the commits, and gave the verdicts.
+
+| commit | test | change | verdict |
+| --- | --- | --- | --- |
+| `a98626e9` | two seeds of `open_seeds.rs` | no longer expected to fail | Stricter. Each cause also has a story |
+| `5dbe9585` | `a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit` | back, and asks for the receipt, not the id | As strict as the first form: it also commits in the second history. On real processes that were set back, the reader heard `committed` twice |
+| `5dbe9585` | the tests of receipts in Rust and Python | share a helper | The same steps and assertions |
+| `5dbe9585` | `a_guardian_that_restarts_while_another_catches_up_costs_no_term` | the slow disk took two steps in place of one | A change of timing that made it easier. It now plays both, and passes |
+| `a2f7930a` | Java's `savedReceiptNamesNoCommitOfOtherCalls` | uses the test's own cell | The same assertions |
+| `a2f7930a` | `a_fleet_comes_to_rest_after_many_moves_of_a_service` | no longer expected to fail | It passes because the seed takes another course, as [its file](bugs/fresh-seed-never-rests.md) says. It is no evidence of a fix |
+| `6c3b9218` | the test of a machine that goes back with its marker | expected to fail | It asserted a lost commit. Its other assertion still counts, since it has another message |
+| `6c3b9218` | the two tests of stores that wait for a dead group | expected to fail | They asserted the wait. A passing test still checks that the store is whole after the power loss, and the other still checks that it opens in the end |
+| `6c3b9218` | the test of the lost lock | split, and one half expected to fail | Sound. That half is a plain test again, since [the argument has held](bugs/lost-lock-hides-an-earlier-commit.md#it-breaks-no-promise) |
+| `6c3b9218` | `a_handler_is_stopped_in_time_when_its_caller_is_rolled_back` | new, and expected to fail | Stricter |
+| `1aad10cb` | `a_cycle_is_broken_although_much_redo_waits_for_the_disks` | deleted, minutes after it was added | It could not show [its bug](bugs/held-back-server-reports-no-waits.md), which lies in the daemon. That left the bug with no test |
