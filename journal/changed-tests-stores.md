@@ -8,3 +8,11 @@
 | `a_drain_that_comes_too_late_for_a_proof_…`, `more_events_than_can_be_repeated_…` | a sync of 3 s with a window of 4, and of 2 s with 3 | The same. The first drain still outlasts the window, and 100 repeats still take longer than it |
 | the simulator's judge of reasons, in `truth/fates.rs` | also accepts a `timeout` of a plan with a proved id, from 3 s after its begin | A plan [now gives up](bugs/plan-stays-undecided-after-its-last-reply.md) on an owner that is paused for that long, as in seed 76563392689335257. The judge does not know when a root has read a request, so it counts from the begin. A plan without a proved id gets no such allowance: three seeds showed that the first draft timed those out too, and the planner was mended |
 | the conformance driver for the shell, `drivers/shell.py` | types `continue` after an error | The shell [no longer guesses](bugs/mistyped-begin-commits-half-a-paste.md) that a late line was typed by hand. The cases are unchanged |
+
+## The second reader's verdict
+An independent check read each change above against `ba30739e`, and found no other test of these areas changed but for its helpers.
+
+- **The large value.** The old test asserted the bug, and the new one demands more.
+- **The relay.** As strict, for the streams that are still admitted. Each changed test has its stream on another server, so a consumed event is still deleted only with a proof, however short the sync. One passing test went with its feature: a stream with a short window worked in 0.4.0, and is now refused.
+- **The shell's driver.** As strict. It types `continue` only after a rejection or a refusal.
+- **The simulator's judge.** Weaker than the rule: it also accepts a plan that times out after 3 s while a call still waits for a lock. Two stories cover that, in which a plan commits after a last call of 8 s, and saves its key after a call of 6 s.
