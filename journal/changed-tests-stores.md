@@ -15,4 +15,4 @@ An independent check read each change above against `ba30739e`, and found no oth
 - **The large value.** The old test asserted the bug, and the new one demands more.
 - **The relay.** As strict, for the streams that are still admitted. Each changed test has its stream on another server, so a consumed event is still deleted only with a proof, however short the sync. One passing test went with its feature: a stream with a short window worked in 0.4.0, and is now refused.
 - **The shell's driver.** As strict. It types `continue` only after a rejection or a refusal.
-- **The simulator's judge.** Weaker than the rule: it also accepts a plan that times out after 3 s while a call still waits for a lock. Two stories cover that, in which a plan commits after a last call of 8 s, and saves its key after a call of 6 s.
+- **The simulator's judge.** It was weaker than the rule, since it also accepted a plan that timed out after 3 s while a call still waited for a lock. It now counts from the last reply of a handler, and only if no other is at work. With the limit cut to 10 ms, so that many plans met it, the new judge accused none wrongly.

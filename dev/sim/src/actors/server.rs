@@ -215,7 +215,10 @@ impl Server {
                 cx.truth.note_veto(task.txn, task.id, &task.accesses);
                 Abort::new(Reason::Vetoed, Quirk::ABORT).into()
             }
-            (None, _) => Answer::Reply(encode(&task.accesses)).into(),
+            (None, _) => {
+                cx.truth.finish_handler(task.txn, task.id);
+                Answer::Reply(encode(&task.accesses)).into()
+            }
         };
         let offer = self.offer(task.txn, cx);
         let mut reply = Offer::reply(call, result, offer);

@@ -6,7 +6,10 @@ use amalgam_core::Time;
 use amalgam_wire::{Abort, HostId, Outcome, Reason, TxnId};
 
 use super::{AccessId, Instant, RemoteOwner, Truth, reverts::id_of};
-use crate::{actors::Service, dice::ms};
+use crate::{
+    actors::{JobId, Service},
+    dice::ms,
+};
 
 /// No root gives up on votes sooner.
 const VOTES_WAIT_MIN: Duration = ms(1000);
@@ -70,6 +73,9 @@ pub struct Attempt {
     pub(super) commit_asked: Option<Instant>,
     /// It is a plan, whose owner has let its planner ask to commit.
     pub(super) may_commit: bool,
+    /// The handlers that began before it was released and have not replied, and when the last of the others did.
+    pub(super) at_work: BTreeSet<JobId>,
+    replied_at: Option<Time>,
     /// The reasons that servers have given for aborting it.
     objections: Vec<Reason>,
     /// A server voted volatile or recoverable.
@@ -213,6 +219,15 @@ impl Truth {
         }
     }
 
+    /// A handler has done its work, and replies.
+    pub fn finish_handler(&mut self, txn: TxnId, job: JobId) {
+        if let Some(attempt) = self.attempts.get_mut(&txn)
+            && attempt.at_work.remove(&job)
+        {
+            attempt.replied_at = Some(self.now);
+        }
+    }
+
     pub fn object(&mut self, txn: TxnId, reason: Reason) {
         self.attempt(txn).objections.push(reason);
     }
@@ -276,7 +291,12 @@ impl Truth {
             Reason::Failure => may_have_missed_a_host,
             Reason::Timeout => {
                 self.may_have_passed(attempt.begun_at, attempt.timeout)
-                    || attempt.may_commit && self.may_have_passed(attempt.begun_at, PLAN_WAIT)
+                    || attempt.may_commit
+                        && attempt.at_work.is_empty()
+                        && self.may_have_passed(
+                            attempt.replied_at.unwrap_or(attempt.begun_at),
+                            PLAN_WAIT,
+                        )
                     || attempt
                         .released_at
                         .is_some_and(|asked| self.may_have_passed(asked, VOTES_WAIT_MIN))

@@ -104,6 +104,9 @@ impl Truth {
 
     /// What a handler knows as it starts. A late call has an empty argument, and may come from any of the hosts.
     pub fn start_handler(&mut self, txn: TxnId, job: JobId, host: HostId) -> Knowledge {
+        if let Some(attempt) = self.attempts.get_mut(&txn).filter(|it| it.released_at.is_none()) {
+            attempt.at_work.insert(job);
+        }
         let mut view = match self.handlers.arguments.get(&(txn, job)) {
             Some(&argument) => self.handlers.copy(argument),
             None => View {
