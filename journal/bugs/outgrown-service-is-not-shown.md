@@ -10,4 +10,5 @@ Found by an independent reading of the manual and the journal, where it stood wi
 [The fix for services with standbys](nearly-full-disk-never-fails-over.md) left this.
 
 ## Tests
-None yet.
+`a_service_without_a_standby_is_shown_to_have_outgrown_its_disk` is expected to fail. Its inserts have been refused for 30 s, and the host says only "open" and "serving". On a large disk they commit. A small deletion commits on either.
+The test reads what the daemon takes from the core for `status`, so a fix that adds a field must add it there too.

@@ -10,4 +10,4 @@ Found by an independent reading of the manual and the journal, where it stood wi
 The move waits only that long, so that it holds new callers up briefly. A retry is safe.
 
 ## Tests
-None. The audit excuses it.
+`a_planned_move_lets_a_transaction_of_200_ms_commit` is expected to fail. The transaction aborts whole, and one of 20 ms commits. The audit excuses such aborts.

@@ -23,7 +23,7 @@ use crate::{
 const ALL: [HostId; 4] = [0, 1, 2, 3];
 const STORE: &str = "store";
 
-fn order(stage: &mut Stage, host: HostId, step: impl Into<Step>) -> Answer {
+pub fn order(stage: &mut Stage, host: HostId, step: impl Into<Step>) -> Answer {
     let now: Time = stage.now;
     stage.host(host).handle_backup(now, 1, BackupOrder { cut: 7, step: Some(step.into()) });
     for _ in 0..1000 {
@@ -39,13 +39,13 @@ fn order_all(stage: &mut Stage, hosts: &[HostId], step: impl Into<Step> + Clone)
     hosts.iter().for_each(|&host| _ = order(stage, host, step.clone()).unwrap());
 }
 
-fn arm(hosts: &[HostId]) -> Arm {
+pub fn arm(hosts: &[HostId]) -> Arm {
     let orphans = ALL.into_iter().filter(|it| !hosts.contains(it)).collect();
     Arm { archive: 1, hosts: hosts.into(), orphans }
 }
 
 /// An owner on host 0 has committed once at stores on hosts 1 and 2.
-fn cluster() -> (Stage, Process, [Process; 2]) {
+pub fn cluster() -> (Stage, Process, [Process; 2]) {
     let mut stage = Stage::new(4);
     let (owner, stores) = (stage.owner(0), [1, 2].map(|host| stage.server(host, STORE)));
     stage.warm_up(owner, &stores);
