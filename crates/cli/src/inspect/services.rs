@@ -44,12 +44,16 @@ pub struct Row {
     /// Why it takes no calls, or could not take its service over.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub why: Option<String>,
+    /// The operator has said that it runs only now and then.
+    #[serde(skip)]
+    is_excused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum State {
     Running,
+    /// Its process takes no calls yet, and one that hangs never will.
     Starting,
     Standby,
     /// It is a standby that could not take its service over.
@@ -71,6 +75,7 @@ pub enum State {
 impl Row {
     pub fn is_missed(&self) -> bool {
         matches!(self.state, State::Missing | State::Unattended | State::Waiting | State::Closed)
+            || self.state == State::Starting && !self.is_excused
     }
 }
 
@@ -83,6 +88,9 @@ pub fn advice(rows: &[Row]) -> String {
     let remedies = rows.iter().filter_map(|it| match (it.state, &it.service) {
         (State::Missing | State::Unattended, None) => Some(
             "Start what is missing. If it is gone for good, run `amalgam retire NAME` on its host.\n".into(),
+        ),
+        (State::Starting, _) if it.is_missed() => Some(
+            "What is starting takes no calls yet. If that lasts, see its process's output, or restart it.\n".into(),
         ),
         (State::Missing | State::Unattended | State::Waiting, Some(service)) => Some(format!(
             "The service {0} takes no calls, and `amalgam service list` says why. If it is gone for good, \
@@ -124,6 +132,7 @@ pub fn rows(survey: &Survey, excused: &Excused) -> Vec<Row> {
         let runs_elsewhere = it.service.as_ref().is_some_and(|service| {
             alive_services.contains(service) || on_earlier_hosts.contains(&it.name)
         });
+        let is_excused = excused.may_be_missing.contains(&it.name);
         let state = match it.presence() {
             Presence::Running if it.closure.is_some() => State::Closed,
             Presence::Running => State::Running,
@@ -132,7 +141,7 @@ pub fn rows(survey: &Survey, excused: &Excused) -> Vec<Row> {
             Presence::Standby if it.obstacle.is_some() => State::Unready,
             Presence::Standby => State::Standby,
             Presence::Unseen => State::Unseen,
-            _ if excused.may_be_missing.contains(&it.name) => State::Stopped,
+            _ if is_excused => State::Stopped,
             Presence::Unattended => State::Unattended,
             Presence::Missing if runs_elsewhere => State::Stopped,
             Presence::Missing => State::Missing,
@@ -140,7 +149,7 @@ pub fn rows(survey: &Survey, excused: &Excused) -> Vec<Row> {
         let why = it.closure.or(it.obstacle).filter(|_| state != State::Stopped);
         let Server { name: server, service, bytes, successors, lists_callers, .. } = it;
         let pid = it.process.map(|it| it.pid);
-        Row { server, host, state, service, bytes, pid, successors, lists_callers, why }
+        Row { server, host, state, service, bytes, pid, successors, lists_callers, why, is_excused }
     };
     let mut rows = Vec::from_iter(all.into_iter().map(row));
     rows.sort_by(|a, b| (&a.server, a.host).cmp(&(&b.server, b.host)));

@@ -41,6 +41,7 @@ mod shutting_out;
 mod small_fleets;
 mod stalled;
 mod standbys;
+mod stuck_servers;
 mod telemetry;
 mod upgrade;
 mod upheaval;
