@@ -13,7 +13,7 @@ A server without a list of callers is open, so a lost list is a hole. `backup`, 
 | copies in the operator's directory | they add the lists that would otherwise be missing |
 | no word from the guardians and no file of its own | a copy, or what the others share, with `access.calls_are_unknown` |
 
-The last row does without that key only if the log is gone too, and either a copy is left or no host has an `[access]`. In the second case every client is root or the daemon's user, who are trusted with the cluster anyway. Nor does a fleet get the key whose protocol is from before there were lists. A cut does not record its protocol, so one that lacks a config always does.
+The last row does without that key only if the log is gone too, and either a copy is left or no host has an `[access]`. In the second case every client is root or the daemon's user, who are trusted with the cluster anyway. Nor does a fleet get the key whose protocol is from before there were lists. A cut does not record its protocol, so one that lacks a config gets it whenever another host has an `[access]`.
 
 ## Options
 - **Store the time of fetching in each copy.** It compares the operator's clock with the host's, and a fetch reads the file, which may never have been loaded.

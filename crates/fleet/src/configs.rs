@@ -21,7 +21,7 @@ use toml::Value;
 use super::Fleet;
 use amalgam_daemon::{
     Address,
-    setup::{Found, LISTS_SINCE, Options, Traces, latest_loaded, options::Consensus},
+    setup::{Found, LISTS_SINCE, Options, Traces, latest_loaded, name_changes, options::Consensus},
 };
 
 /// By host, with the text that they come from.
@@ -157,6 +157,22 @@ impl Fleet {
         Ok((traces, Some(path)))
     }
 
+    /// What is known of the configs of a host that gives none. The one that it has last loaded is enough.
+    pub(super) fn last_configs(&self, host: HostId) -> Vec<Options> {
+        let loaded = self.traces(host, &Fetched::default()).ok().and_then(|(it, _)| it.loaded);
+        let found = loaded.map_or_else(|| self.kept_configs(host).collect(), |it| vec![it]);
+        found.into_iter().map(|(options, _)| options).collect()
+    }
+
+    /// A file that the operator has named may be old, or another host's, so it opens none of this host's servers.
+    fn keep_lists(&self, host: HostId, (given, account): Found) -> Found {
+        let last = self.last_configs(host);
+        let kept = last.iter().fold(given.clone(), |kept, it| kept.within_lists_of(it));
+        let lead = "The host had other lists of callers, so it allows only what both do in";
+        let changes = name_changes(&given, &kept, lead);
+        (kept, account + &changes)
+    }
+
     /// For a host that moves to `address`. It fails if the host's config is in doubt.
     pub(super) fn inherit(
         &self,
@@ -167,7 +183,7 @@ impl Fleet {
         let (own, member) = (self.layout.config(host), &self.cluster.hosts[host as usize]);
         let moved = |(options, account): Found| (options.moved(member, address), account);
         if let Some(path) = given {
-            return Options::read(path).map(moved);
+            return Ok(moved(self.keep_lists(host, Options::read(path)?)));
         }
         let fetched = self.fetch_configs();
         let (mut traces, unconfirmed) = self.traces(host, &fetched)?;

@@ -193,3 +193,43 @@ fn a_cut_has_a_list_that_is_in_force_although_the_hosts_file_has_lost_it() {
     run(cluster.directory(), "backup --dir . --to vault");
     assert_vetoed(&restore(cluster.directory(), 1), 1, "may not call");
 }
+
+#[test]
+fn a_copy_from_before_a_service_had_its_list_needs_one_too() {
+    let cluster = Fixture::plain(4);
+    cluster.deposit(0, &[1]);
+    run(cluster.directory(), "backup --dir . --to vault");
+    allow(&cluster, 1, WEB);
+    let command = "restore vault --dir . --service billing --host 1 --as old --onto 2";
+    refused(cluster.directory(), command, "[access.calls.old]");
+    allow(&cluster, 2, "[access]\ncalls_are_unknown = false\n");
+    refused(cluster.directory(), command, "[access.calls.old]");
+    allow(&cluster, 2, "[access.calls.old]\ncallers = []\n");
+    cluster.during(Fault::Kill, &[1], || run(cluster.directory(), command));
+}
+
+#[test]
+fn a_replacement_keeps_its_list_whatever_file_the_operator_names() {
+    for given in ["", BOTH] {
+        let cluster = Fixture::plain(4);
+        let operator = another_operator(&cluster);
+        allow(&cluster, 0, given);
+        fleet(operator.path(), "show --wait");
+        allow(&cluster, 1, WEB);
+        let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+        let report = fleet(operator.path(), "replace 1 --config configs/host-0.toml");
+        assert_says(&report["message"], "only what both do in access.calls.billing");
+        assert_says(config(operator.path(), 1), WEB);
+    }
+}
+
+#[test]
+fn a_reload_succeeds_only_once_a_services_list_is_logged() {
+    let cluster = Fixture::plain(4);
+    [1, 2].into_iter().for_each(|host| allow(&cluster, host, BOTH));
+    run(cluster.directory(), "service add money --is billing@1 --standby 2 --dir .");
+    cluster.deposit(0, &[1]);
+    cluster.during(Fault::Kill, &[0, 2, 3], || {
+        assert_says(set_policy(&cluster, 1, WEB), "is not logged");
+    });
+}

@@ -55,6 +55,8 @@ pub(super) struct Candidate {
     last_resorts: BTreeMap<HostId, u64>,
     /// An admin has reloaded the config while this host served, and no copy says so yet.
     is_list_confirmed: bool,
+    /// The last reload found a list of callers here, and no copy that is forced has named it yet.
+    pub is_list_unlogged: bool,
     /// The transactions for which it has given a handover up. It begins no other until they have ended.
     stranded: Vec<TxnId>,
 }
@@ -118,6 +120,7 @@ impl Candidate {
             awaits_consent: false,
             last_resorts: BTreeMap::new(),
             is_list_confirmed: false,
+            is_list_unlogged: false,
             stranded: Vec::new(),
         };
         match candidate.is_founder(cx) {
@@ -292,6 +295,7 @@ impl Candidate {
             },
             Role::Serving(epoch, Some(force)) if force <= cx.replicas.forced() => {
                 let force = self.update_candidates(cx, epoch);
+                self.is_list_unlogged &= force.is_some() || !self.is_list_confirmed;
                 self.is_list_confirmed &= force.is_some();
                 self.role = Role::Serving(epoch, force);
             }
@@ -579,8 +583,10 @@ impl Candidate {
         copy
     }
 
-    pub fn handle_reload(&mut self) {
+    pub fn handle_reload(&mut self, cx: &Context) {
         self.is_list_confirmed = self.serves();
+        self.is_list_unlogged =
+            self.serves() && cx.rights.lists.of(&cx.config, &self.server).is_some();
         self.handle_map();
     }
 

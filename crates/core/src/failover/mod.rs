@@ -106,8 +106,13 @@ impl Failover {
     }
 
     /// An admin has reloaded this host's config.
-    pub fn handle_reload(&mut self) {
-        self.candidates.values_mut().for_each(Candidate::handle_reload);
+    pub fn handle_reload(&mut self, cx: &Context) {
+        self.candidates.values_mut().for_each(|it| it.handle_reload(cx));
+    }
+
+    /// A server whose list of callers has not been logged since.
+    pub fn unlogged_list(&self) -> Option<&str> {
+        self.candidates.iter().find(|(_, it)| it.is_list_unlogged).map(|(server, _)| &**server)
     }
 
     /// Keeps a server that has no data from getting any, while the decree is on its way.

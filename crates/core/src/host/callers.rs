@@ -30,8 +30,13 @@ impl Host {
             let why = format!("the list of callers of {name:?} on host {host} has changed");
             txns.fail(&mut cx.for_txns(), txn, Abort::new(Reason::Failure, why));
         }
-        failover.handle_reload();
+        failover.handle_reload(cx);
         Ok(())
+    }
+
+    /// A server whose standbys could still take over with the list from before the last reload.
+    pub fn unlogged_list(&self) -> Option<&str> {
+        self.failover.unlogged_list()
     }
 
     /// The cluster's map, as far as this host knows it.

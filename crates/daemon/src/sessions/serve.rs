@@ -223,7 +223,10 @@ impl Sessions {
     /// A config with any mistake changes nothing.
     fn finish_reloads(&mut self, host: &mut Host, turn: &Turn) {
         while let Some((config, askers)) = self.reloader.poll(turn.now) {
-            let unknown = config.and_then(|config| self.reload(config, host, turn));
+            let outcome = config.and_then(|config| self.reload(config, host, turn));
+            self.reloader.note_outcome(turn.now, outcome, askers);
+        }
+        while let Some((unknown, askers)) = self.reloader.next_answer(turn.now, host) {
             for (id, tag) in askers {
                 let answer: Notice = match &unknown {
                     Ok(unknown) => {

@@ -64,7 +64,7 @@ impl Traces {
         if !is_known {
             options = options.with_unknown_calls();
         }
-        if options.by_key().contains_key(UNKNOWN) {
+        if options.has_unknown_calls() {
             account += &format!(
                 " Who may call its servers is NOT KNOWN, so they are closed: put its [access] right, delete {UNKNOWN}, and reload."
             );
@@ -107,19 +107,28 @@ impl Options {
 
     /// Whether any server is closed to some.
     pub fn has_lists(&self) -> bool {
-        self.by_key().keys().any(|it| it.starts_with(LISTS) || it == UNKNOWN)
+        self.by_key().keys().any(|it| it.starts_with(LISTS)) || self.has_unknown_calls()
     }
 
     /// Whether the server or service with this name is closed to some.
     pub fn lists_callers(&self, name: &str) -> bool {
-        let keys = self.by_key();
-        keys.contains_key(&format!("{LISTS}{name}")) || keys.contains_key(UNKNOWN)
+        self.by_key().contains_key(&format!("{LISTS}{name}")) || self.has_unknown_calls()
+    }
+
+    fn has_unknown_calls(&self) -> bool {
+        self.by_key().get(UNKNOWN).and_then(Value::as_bool) == Some(true)
     }
 
     /// The same, with the lists of callers that only the other has.
     pub fn with_lists_of(&self, other: &Self) -> Self {
         let lists = other.by_key().into_iter().filter(|(key, _)| key.starts_with(LISTS));
         Self::from_keys(lists.chain(self.by_key()).collect())
+    }
+
+    /// The same, but its servers take no call that the other's lists refuse.
+    pub fn within_lists_of(&self, other: &Self) -> Self {
+        let lists = other.by_key().into_iter().filter(|(key, _)| key.starts_with(LISTS));
+        self.narrowed_by(&Self::from_keys(self.by_key().into_iter().chain(lists).collect()))
     }
 
     /// The same, with the other's `[access]` in the place of its own.
@@ -150,7 +159,10 @@ impl Options {
                     let lists = [("callers", both.writers), ("readers", both.readers)];
                     Some(Table::from_iter(lists.map(|(name, it)| (name.into(), array(it)))).into())
                 }
-                (one, other) if key.starts_with(LISTS) || key == UNKNOWN => one.or(other).cloned(),
+                (one, other) if key.starts_with(LISTS) => one.or(other).cloned(),
+                _ if key == UNKNOWN => {
+                    (self.has_unknown_calls() || other.has_unknown_calls()).then(|| true.into())
+                }
                 _ if key == "access.readers" => {
                     let [one, other] = [&ours, &theirs].map(Users::of_host);
                     let both = one.and(&other);

@@ -265,6 +265,8 @@ impl<L: Logs> Remains<L> {
             traces.has_other_users = may_have_lists && known.values().any(Options::has_access);
             // With an empty directory of configs, the operator has asked for the defaults.
             traces.has_log &= may_have_lists && !known.is_empty();
+            // Only cuts of earlier releases lack a config, and a fleet without other users had little use for a list.
+            traces.has_log &= !L::IS_BACKUP || traces.has_other_users;
             let (options, account) = traces.into_config(shared)?;
             let options = if known.contains_key(&host) { moved(host, options) } else { options };
             all.insert(host, (options, account));

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use prost::Message;
 
 use super::source::Source;
-use crate::{Fleet, POLL_PAUSE};
+use crate::{Fleet, POLL_PAUSE, configs::Fetched};
 use amalgam_daemon::{
     backup::{Cut, Progress},
     certificate,
@@ -86,10 +86,12 @@ impl Fleet {
         (old_host, old_name): (HostId, &str),
         (host, name): (HostId, &str),
     ) -> Result<()> {
-        if !cut.may_list_callers(old_host, old_name)? {
+        let fetched = self.fetch_configs();
+        if !cut.may_list_callers(old_host, old_name)?
+            && !self.lists_callers_now(old_host, old_name, &fetched)
+        {
             return Ok(());
         }
-        let fetched = self.fetch_configs();
         let (file, _) = fetched
             .configs
             .get(&host)
@@ -97,10 +99,25 @@ impl Fleet {
         let loaded = self.loaded_configs([host].into_iter()).remove(&host);
         ensure!(
             file.lists_callers(name) && loaded.is_none_or(|it| it.lists_callers(name)),
-            "{old_name:?} was only for the callers on its list, and {name:?} would be open to all. Give \
+            "{old_name:?} is only for the callers on its list, and {name:?} would be open to all. Give \
              host {host} an [access.calls.{name}], reload it, and run this again"
         );
         Ok(())
+    }
+
+    /// A list may be later than the cut, and a cut has no config of a removed host.
+    fn lists_callers_now(&self, host: HostId, server: &str, fetched: &Fetched) -> bool {
+        let mut services = self.cluster.services().into_iter();
+        let (name, hosts) = services
+            .find(|it| it.server == server && it.hosts.contains(&host))
+            .map_or((server.into(), vec![host]), |it| (it.name, it.hosts));
+        // The cut may be another cluster's.
+        let mut hosts = hosts.into_iter().filter(|&it| (it as usize) < self.cluster.hosts.len());
+        hosts.any(|host| {
+            let mut configs = self.last_configs(host);
+            configs.extend(fetched.configs.get(&host).map(|(file, _)| file.clone()));
+            configs.iter().any(|it| it.lists_callers(server) || it.lists_callers(&name))
+        })
     }
 }
 

@@ -78,3 +78,19 @@ fn a_cut_of_the_last_release_gives_the_copy_that_has_gone_on_and_not_a_removed_h
         Release::named_by("AMALGAM_LAST").found_with(directory.path(), "--replicas 4 --dir .", "");
     crate::lost_copies::restore_a_service_that_has_opened_with_an_old_copy(&cluster);
 }
+
+#[test]
+#[ignore = "scripts/test runs it, with the last release"]
+fn a_cut_of_the_last_release_that_lacks_a_config_closes_nothing_in_a_fleet_without_users() {
+    let (last, temporary) = (Release::named_by("AMALGAM_LAST"), tempfile::tempdir().unwrap());
+    let (directory, cluster) = (temporary.path(), &last.found(temporary.path(), ""));
+    cluster.deposit(0, &[1]);
+    let operator = crate::fleet::another_operator(cluster);
+    let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+    let backup = format!("backup --dir {} --to vault", operator.path().display());
+    let (is_taken, said) = last.run(directory, &backup);
+    assert!(is_taken && said.contains("what the others share"), "{said}");
+    let new = restore(directory, 1);
+    new.deposit(0, &[1]);
+    assert_eq!(new.balance(1), 2);
+}
