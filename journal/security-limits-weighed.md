@@ -21,3 +21,8 @@ The manual names limits that nobody had judged. The question for each: can someb
 | The adapter's default `sslmode=prefer` verifies nothing | **stays, and is a hole** for a database across a network that is not trusted | The operator writes that address, and it means what it means to every other client of PostgreSQL. To refuse it would stop each service that reaches its database without TLS. That was not done, and the manual names it | |
 
 Where the last column is empty, the verdict comes from reading the code.
+
+## A second reader's verdict
+An independent check read each argument, but for that about `sslmode`, and found no way around one under default settings.
+It also played the stale host on real processes, with two guardians removed and only the third out of reach. The host lost no commit in either of two runs.
+One case is wider than [the bound's proof](bugs/stale-host-believes-removed-keys.md): if all of a host's guardians were removed, their keys need only answer first, although true peers are in reach. That was not played.
