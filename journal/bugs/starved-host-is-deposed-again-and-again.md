@@ -26,5 +26,7 @@ It is only partly known. Probably such a host has long turns, and is silent in t
 The checker cannot tell a host that stands still from a lock that is held, so some of those locks may have been free. The one on a sound host is not explained.
 
 ## Tests
-None. `sim-load` [shows the repeated depositions](../stragglers.md#not-reached), but not the late decisions.
-A first try at a test, with four hosts of 8 or 16 at 600 to 800 µs a message for 12 s, had no more depositions than slow hosts.
+`a_busy_host_that_is_starved_is_deposed_once_at_most` is expected to fail. One simulated host of eight loses 93% of its CPU for 25 s, and the fleet counts about nine depositions.
+There are none if that host keeps its CPU, or if it stands still as often but its work costs nothing.
+
+The late decisions have no test. With one starved host, none took over 3 s. One took 7.2 s when four hosts of 12 needed 8 ms for each message.
