@@ -45,7 +45,7 @@ impl Host {
 
     /// How often it has looked at a transaction. Tests measure the cost of an event by this.
     pub fn steps(&self) -> u64 {
-        self.txns.table().visits()
+        self.txns.table().visits() + self.plans.visits()
     }
 
     /// The hosts that have not said that their own logs have the commits which this one holds.

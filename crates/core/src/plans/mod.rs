@@ -22,6 +22,7 @@
 mod key;
 mod last;
 mod run;
+mod runs;
 
 use std::{borrow::Cow, collections::VecDeque};
 
@@ -31,7 +32,10 @@ use amalgam_wire::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::run::{Run, Tag};
+use self::{
+    run::{Run, Tag},
+    runs::Runs,
+};
 use crate::{Outbox, SessionId, context::Context, servers::ServerId, txn::Manager};
 
 /// What a planner asks of its host.
@@ -57,8 +61,7 @@ type Steps = VecDeque<(SessionId, Step)>;
 
 #[derive(Default)]
 pub(crate) struct Plans {
-    /// By their numbers, which are part of each of their [tags](Tag).
-    runs: FxHashMap<u64, Run>,
+    runs: Runs,
     numbers: FxHashMap<TxnId, u64>,
     last_number: u64,
     /// The connections that have ever sent one.
@@ -111,7 +114,7 @@ impl Plans {
             _ => return false,
         };
         let Some(&number) = self.numbers.get(&txn) else { return false };
-        let run = self.runs.get_mut(&number).expect("only a run has a number");
+        let run = self.runs.get_mut(number).expect("only a run has a number");
         match commit {
             Some(tag) if run.awaits_word_of(session) => {
                 run.handle_commit(tag, out, &mut self.steps)
@@ -127,7 +130,7 @@ impl Plans {
     /// The transaction manager answers a planner. A run that is over may still get the answers to its calls.
     pub fn handle_notice(&mut self, out: &mut Outbox, notice: Notice) {
         let (number, tag) = Tag::decode(notice.tag().expect("an owner gets only answers"));
-        let Some(run) = self.runs.get_mut(&number) else { return };
+        let Some(run) = self.runs.get_mut(number) else { return };
         if let Notice::Begun(begun) = &notice {
             out.count("plans");
             self.numbers.insert(begun.txn, number);
@@ -139,8 +142,7 @@ impl Plans {
     /// Its plans abort, unless their planner has asked to commit.
     pub fn handle_disconnected(&mut self, session: SessionId) {
         if self.owners.remove(&session) {
-            self.runs.retain(|_, run| run.owner() != session);
-            self.numbers.retain(|_, number| self.runs.contains_key(number));
+            self.runs.remove_of(session).for_each(|run| _ = self.numbers.remove(&run.txn()));
             self.steps.push_back((session.planner(), Step::Leave));
         }
     }
@@ -151,12 +153,17 @@ impl Plans {
 
     /// Each with its owner, and the tag of that one's request to begin.
     pub fn running(&self) -> impl Iterator<Item = (SessionId, u64, TxnId)> {
-        self.runs.values().map(|run| (run.owner(), run.begin_tag(), run.txn()))
+        self.runs.iter().map(|run| (run.owner(), run.begin_tag(), run.txn()))
+    }
+
+    /// How often a plan has been looked at.
+    pub fn visits(&self) -> u64 {
+        self.runs.visits()
     }
 
     fn retire_if_over(&mut self, number: u64) {
-        if self.runs[&number].is_over() {
-            let run = self.runs.remove(&number).expect("it was just seen");
+        if self.runs.get_mut(number).is_some_and(|run| run.is_over()) {
+            let run = self.runs.remove(number).expect("it was just seen");
             self.numbers.remove(&run.txn());
         }
     }

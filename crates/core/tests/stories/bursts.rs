@@ -6,6 +6,7 @@ use amalgam_core::Input;
 use amalgam_wire::{
     HostId,
     frame::Framed,
+    local::{Begin, Plan, PlannedCall},
     peer::{Message, NewsUpdate},
 };
 use bytes::BytesMut;
@@ -111,6 +112,26 @@ fn an_owner_that_leaves_a_crowd_costs_few_steps_for_each_transaction() {
         assert_eq!(crowd.stage.status(2).transactions, 0);
         assert!(steps < 30 * size, "{steps} steps for {size}");
     }
+}
+
+#[test]
+fn an_owner_that_leaves_its_plan_takes_few_steps_beside_the_plans_of_others() {
+    let mut stage = Stage::new(HOSTS);
+    let (owners, store) = ([stage.owner(0), stage.owner(0)], stage.server(1, "a"));
+    stage.warm_up(owners[0], &[store]);
+    for (owner, count) in owners.into_iter().zip([CROWDS[0], 1]) {
+        for tag in 1..=count {
+            let call = PlannedCall { host: Some(1), service: "a".into(), payload: "".into() };
+            let plan = Some(Plan { calls: vec![call], key: None }.into());
+            stage.ask(owner, Begin { tag, timeout_ms: 10_000, plan, ..Begin::default() });
+        }
+    }
+    let before = stage.host(0).steps();
+    stage.kill(owners[1]);
+    let steps = stage.host(0).steps() - before;
+    assert!(steps < 100, "{steps} steps");
+    assert_eq!(stage.status(0).transactions, CROWDS[0]);
+    assert_eq!(stage.host(0).running_plans().count() as u64, CROWDS[0]);
 }
 
 #[test]
