@@ -125,8 +125,11 @@ impl Pager {
     }
 
     /// If the window lacks room for a page of records: when it has more, unless a page comes sooner. One page may
-    /// always be under way.
-    pub fn full_until(&self) -> Option<Time> {
+    /// always be under way. A copier that asks again keeps the room that it has, since its holder may have stopped.
+    pub fn full_until(&self, copier: Copier) -> Option<Time> {
+        if self.under_way.contains_key(&copier) {
+            return None;
+        }
         let first = self.page_bytes_max / WINDOW_FIRST_DIVISOR;
         let (window, next) =
             self.measured.map_or((first, first), |it| (it.window, it.last_bytes.max(first)));
@@ -178,10 +181,10 @@ mod tests {
     fn a_page_that_never_comes_holds_up_other_groups_only_for_a_while() {
         let mut pager = Pager::new(PAGE);
         let bytes = pager.reserve(Time(0), Copier::Log(1), Time(250));
-        let free_at = pager.full_until().unwrap();
+        let free_at = pager.full_until(Copier::Records(3)).unwrap();
         assert!(free_at < Time(1_100_000));
         assert_eq!(pager.reserve(free_at, Copier::Log(2), free_at), bytes);
         pager.release(Copier::Log(2));
-        assert_eq!(pager.full_until(), None);
+        assert_eq!(pager.full_until(Copier::Records(3)), None);
     }
 }

@@ -90,3 +90,18 @@ fn a_guardian_that_a_burst_has_left_behind_gets_it_once() {
         world.expect_to_catch_up(60 * MB);
     }
 }
+
+#[test]
+fn a_holder_that_pauses_with_a_page_under_way_holds_no_backfill_up_for_long() {
+    let time_to_catch_up = |paused: Option<HostId>| {
+        let mut world = World::missing(50, 200_000, 40);
+        world.pass(ms(1000));
+        paused.into_iter().for_each(|it| world.pause(world.runs[it as usize], ms(60_000)));
+        let took = world.pass_until(ms(30_000), |it| it.process(THIN).replicas.is_caught_up());
+        assert!(world.thin_link.unwrap().bytes_carried <= 60 * MB);
+        took.unwrap()
+    };
+    let usual = time_to_catch_up(None);
+    let times = Vec::from_iter((0..THIN).map(|host| time_to_catch_up(Some(host))));
+    assert!(times.iter().all(|&it| it < usual + ms(1500)), "{times:?}, and usually {usual:?}");
+}

@@ -88,7 +88,7 @@ impl Backfill {
         let at = disk.bulk_at().filter(|_| has_room && !disk.log.is_reading_back())?;
         let head_start = if self.is_ward { HEAD_START } else { Duration::ZERO };
         let at = self.due_at + at.since(self.due_at).saturating_sub(head_start);
-        Some(at).max(disk.pager.full_until().filter(|_| !self.is_ward))
+        Some(at).max(disk.pager.full_until(Copier::Records(store.group)).filter(|_| !self.is_ward))
     }
 }
 
