@@ -203,7 +203,12 @@ impl Policy {
                 .into_iter()
                 .for_each(|it| cx.send(it, AskRole { server: server.into() }));
         }
-        self.claim_at + self.deference <= cx.now
+        let is_due = self.claim_at + self.deference <= cx.now;
+        // The owner may only have been silent. It would yield to a planned claim, although this host lacks its records.
+        if is_due && self.owner.is_some() {
+            self.end_plan();
+        }
+        is_due
     }
 
     pub fn wake_at(&self) -> Option<Time> {
