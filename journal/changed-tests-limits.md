@@ -10,3 +10,6 @@ No assertion, limit, workload or seed has changed. Only these helpers have:
 | `stories/transfers.rs` | `Plot` can have other segments. Its default is the same | A thin link needs pages of full size |
 
 The unit tests of `news/changes.rs` pass one more argument.
+
+## The second reader
+An independent check compared the tests of these commits with 0.4.0's. None is less strict.
