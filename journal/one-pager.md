@@ -13,7 +13,7 @@ It changes the timers of [the backfill](backfill.md), and how [detours](detours-
 | The holder drops a repeat of a page that it has just sent | The asker then turns to the next holder |
 | **The asker measures its pages** | Chosen. It says how large a page may be, and the answer repeats when it was asked for |
 
-The window halves when a page spends 100 ms longer on the link than the quickest did, and grows by each prompt page. The holder says how long its disk took, or a slow disk would shrink the pages for nothing.
+The window halves when a page spends 100 ms longer on the link than the quickest did, and grows by each prompt page. Once it has had to shrink, a page of over 100 ms adds only an eighth of its size. The holder says how long its disk took, or a slow disk would shrink the pages for nothing.
 The wait is twice the slowest recent page. A repeat asks for a page of the least size.
 
 The groups of a host share the window. A pull never waits for room, since an election may be waiting for it, and nor does the ward's backfill.

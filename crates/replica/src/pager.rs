@@ -25,6 +25,8 @@ const PAGE_MIN_DIVISOR: usize = 32;
 const WINDOW_MIN_DIVISOR: usize = 8;
 const WINDOW_FIRST_DIVISOR: usize = 4;
 const WINDOW_MAX_PAGES: usize = 8;
+/// A window that has had to shrink grows by this fraction of a slow page. To double again could repeat the delay.
+const WARY_GROWTH_DIVISOR: usize = 8;
 
 /// Paces the pages that one host asks for.
 pub struct Pager {
@@ -48,6 +50,7 @@ struct Measured {
     at: Time,
     /// How many bytes may be under way.
     window: usize,
+    has_shrunk: bool,
     /// The least time of a page on the link.
     distance: Duration,
     /// The longest time of a recent page.
@@ -88,8 +91,11 @@ impl Pager {
         let delay = on_link - it.distance;
         if delay > DELAY_MAX {
             it.window = (it.window / 2).max(self.page_bytes_max / WINDOW_MIN_DIVISOR);
+            it.has_shrunk = true;
         } else if delay <= DELAY_MAX / 2 && on_link < DISTANCE_MAX + DELAY_MAX / 4 {
-            it.window = (it.window + bytes).min(self.page_bytes_max * WINDOW_MAX_PAGES);
+            let is_wary = it.has_shrunk && on_link > DELAY_MAX;
+            let growth = if is_wary { bytes / WARY_GROWTH_DIVISOR } else { bytes };
+            it.window = (it.window + growth).min(self.page_bytes_max * WINDOW_MAX_PAGES);
         }
         self.measured = Some(Measured { at: now, last_bytes: bytes, ..it });
     }
@@ -98,6 +104,7 @@ impl Pager {
         self.measured.filter(|it| now.since(it.at) < MEMORY).unwrap_or(Measured {
             at: now,
             window: self.page_bytes_max / WINDOW_FIRST_DIVISOR,
+            has_shrunk: false,
             distance: DISTANCE_MAX,
             slowest: Duration::ZERO,
             last_bytes: 0,

@@ -623,9 +623,10 @@ fn a_service_goes_on_if_its_host_is_not_heard_for_a_moment_while_a_move_catches_
     let standby = plot.standby(8);
     plot.stage.pass_ms(300);
     plot.order_move(8);
+    let claims = plot.stage.counter(8, "service_claims");
     plot.stage.lose(|_, _, it| matches!(it, Message::CopyPage(_) | Message::RoleAnswer(_)));
     plot.stage.pass_ms(plot.stage.patience_ms() + 100);
-    assert_eq!(plot.stage.counter(8, "service_claims"), 1);
+    assert_eq!(plot.stage.counter(8, "service_claims"), claims + 1);
     assert_eq!(plot.stage.counter(4, "claims_yielded_to"), 0);
     plot.commit(1);
 
