@@ -52,7 +52,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       initContainers:
         - name: install
-          image: amalgam:0.4.0
+          image: amalgam:0.5.0
           args: [wait]
           securityContext: &confined
             allowPrivilegeEscalation: false
@@ -63,7 +63,7 @@ spec:
       # Add your services here. Each mounts `memory`, and sets AMALGAM_SOCKET=/run/amalgam/socket.
       containers:
         - name: amalgam
-          image: amalgam:0.4.0
+          image: amalgam:0.5.0
           args: [run]
           securityContext: *confined
           ports:
