@@ -9,7 +9,7 @@ An independent check made this list from the commits, and gave the verdicts.
 | `5dbe9585` | the tests of receipts in Rust and Python | share a helper | The same steps and assertions |
 | `5dbe9585` | `a_guardian_that_restarts_while_another_catches_up_costs_no_term` | the slow disk took two steps in place of one | A change of timing that made it easier. It now plays both, and passes |
 | `a2f7930a` | Java's `savedReceiptNamesNoCommitOfOtherCalls` | uses the test's own cell | The same assertions |
-| `a2f7930a` | `a_fleet_comes_to_rest_after_many_moves_of_a_service` | no longer expected to fail | It passes because the seed takes another course, as [its file](bugs/fresh-seed-never-rests.md) says. It is no evidence of a fix |
+| `a2f7930a` | `a_fleet_comes_to_rest_after_many_moves_of_a_service` | no longer expected to fail | It passes because the seed takes another course, as [its file](bugs/quota-met-in-a-rush.md) says. It is no evidence of a fix |
 | `6c3b9218` | the test of a machine that goes back with its marker | expected to fail | It asserted a lost commit. Its other assertion still counts, since it has another message |
 | `6c3b9218` | the two tests of stores that wait for a dead group | expected to fail | They asserted the wait. A passing test still checks that the store is whole after the power loss, and the other still checks that it opens in the end |
 | `6c3b9218` | the test of the lost lock | split, and one half expected to fail | Sound. That half is a plain test again, since [the argument has held](bugs/lost-lock-hides-an-earlier-commit.md#it-breaks-no-promise) |

@@ -32,12 +32,12 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java cycle lasts until a deadline if it passes through a resource that is registered unchecked](java-waits-outside-the-pools-are-not-seen.md) | open |
 |  | [A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when its database does not say who holds its lock or after a plain `suspend`](java-waits-that-mariadb-hides.md) | open |
 |  | [A process that is killed loses its commit hooks, although their transaction commits](killed-process-loses-commit-hooks.md) | open |
+|  | [A store answers nobody while a very large transaction passes its locks to an heir, or commits beside an open snapshot](large-checkpoint-freezes-its-store.md) | open |
 |  | [One transaction's large redo delays the other decisions of its host](large-redo-delays-other-decisions.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
 |  | [With round trips of 2 to 10 ms, the defaults have a p99 of over a second at the standard load](long-round-trips-jam-the-defaults.md) | open |
 |  | [When birth hosts die under load, their callers have waited 4.5 s, and bystanders 3 s](lost-birth-hosts-delay-bystanders.md) | open |
-|  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [When hundreds of hot keys are past their limit, transactions on cool keys wait too](many-hot-keys-hold-up-cool-ones.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
@@ -46,6 +46,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A service without a standby that has outgrown its disk refuses all writes, and `status` does not show it](outgrown-service-is-not-shown.md) | open |
 |  | [A FastAPI dependency that owns a transaction sends 200 before its commit, unless it has the right scope](owning-dependency-answers-before-its-commit.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
+|  | [Two copies of a program with several names can each get some, if the running one is paused for over 3 s while its daemon restarts](paused-holder-loses-some-of-its-names.md) | open |
 |  | [A planned move of a service aborts the transactions that take over 50 ms as `failure`](planned-move-aborts-its-users.md) | open |
 |  | [Far past the limit of a key with early locks, most plans use up their tries](plans-far-past-the-limit-spend-their-tries.md) | open |
 |  | [Unless told otherwise, the PostgreSQL adapter does not verify its server, and goes on without TLS](postgres-default-tls-verifies-nothing.md) | open |
@@ -79,6 +80,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
 |  | [A service with standbys opens only while the log of every listed host has a majority, even after a plain restart](standbys-lower-a-services-availability.md) | open |
 |  | [A busy host that is starved of CPU is deposed again and again, and its decisions and locks can take over 5 s](starved-host-is-deposed-again-and-again.md) | open |
+|  | [`status` passes a server whose process has frozen after it began to take calls](status-passes-a-frozen-server.md) | open |
 |  | [Wiping a survivor just after `fleet reopen` can stall the group](survivor-wiped-in-the-next-epoch.md) | open |
 |  | [On a busy machine, a few tests have missed the 5 s or failed once, and nobody has traced why](tests-fail-on-a-busy-machine.md) | open |
 |  | [A group of five decides nothing while two of its hosts are down](three-of-five-replicas-wait.md) | open |
@@ -99,6 +101,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A resource that a Java program registers unchecked can lose a commit without being refused](java-enlisted-resource-is-not-watched.md) | bound |
 |  | [A Java pool serves a table that another client has refilled, or restored alone in MariaDB](java-refilled-table-goes-unnoticed.md) | bound |
 |  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | bound |
+|  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | bound |
 |  | [A move goes ahead although the new member has just lost its disk](newcomer-without-its-copy.md) | bound |
 |  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | bound |
 |  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | bound |
@@ -199,6 +202,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A jump of the store's clock lets an idempotent request run twice](clock-jump-repeats-an-order.md) | fixed |
 |  | [After a step of its clock, the relay deletes events that NATS has not synced](clock-step-makes-the-relay-lose-events.md) | fixed |
 |  | [A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost](clone-with-the-same-machine-id.md) | fixed |
+|  | [Each closed connection looked at every plan of its host](closed-connection-looks-at-every-plan.md) | fixed |
 |  | [A collector's password was written to the log, and was not sent to the collector](collector-password-is-logged-and-not-sent.md) | fixed |
 |  | [Commands panicked when their reader had gone](commands-panic-on-a-closed-pipe.md) | fixed |
 |  | [A host that was behind committed a transaction after its deadline](commit-after-deadline.md) | fixed |
@@ -216,6 +220,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A transaction could read half of another from hosts that were restored from copies of different times](copies-of-different-times-serve-halves.md) | fixed |
 |  | [Copies of a host that met at the gate kept all disks of its groups busy](copies-outbid-each-other-without-pause.md) | fixed |
 |  | [A backup that was copied as the manual said was refused](copy-by-the-manual-is-no-backup.md) | fixed |
+|  | [`restore --service` made a copy that was open to all, if the service's list was later than the cut](copy-from-before-a-list-is-open.md) | fixed |
 |  | [A crash loop on a full disk could use up the cleaner's reserve](crash-loop-on-a-full-disk.md) | fixed |
 |  | [A host that kept crashing could stop cleaning its log for good](crash-loop-stopped-cleaning.md) | fixed |
 |  | [Beside a crowd of other knots, everybody in a queue was aborted for one cycle through it](crowd-of-knots-turned-a-queue-away.md) | fixed |
@@ -317,6 +322,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [A guardian whose first round trip met a stall delayed takeovers by most of a second](first-round-trip-met-a-stall.md) | fixed |
+|  | [A cluster that was restored in place to before its first start repeated its ids](first-run-repeats-ids.md) | fixed |
 |  | [With five replicas the alerts came one failure too late](five-replicas-lose-their-majority-unalerted.md) | fixed |
 |  | [A flow may change a row that another has read, by an unlocked function or by giving it another key](flows-miss-two-kinds-of-postgres-write.md) | fixed |
 |  | [A Python client that follows a handler's redirect makes `transact` retry until its patience ends](followed-redirect-is-retried.md) | fixed |
@@ -614,6 +620,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`service move` to a host that was no standby never returned](move-to-a-new-host-never-returns.md) | fixed |
 |  | [A planned move to a host that once had a last resort closed a sound service](move-to-a-refounded-host-closes-the-service.md) | fixed |
 | H15 | [A move that could not end was never given up](moves-that-cannot-end.md) | fixed |
+|  | [`fleet replace --config` dropped the host's list of callers](named-config-drops-a-list.md) | fixed |
 |  | [A host with a DNS name did not listen on IPv6 where `bindv6only` was set](named-hosts-are-deaf-on-ipv6.md) | fixed |
 |  | [A named service that was gone for good failed `status` for ever, and the advised command was refused](named-service-cannot-be-retired.md) | fixed |
 |  | [The relay deletes events that a work queue on another NATS server has lost](nats-cluster-loses-events.md) | fixed |
@@ -640,6 +647,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [While a host is down and not replaced, an old authority's key stays good on daemons of 0.2.0, and after a rotation that 0.2.0 began](old-authority-outlasts-an-upgrade.md) | fixed |
 | G4 | [An old copy of a host vouched for an empty disk, and a confirmed commit was lost](old-copy-beside-a-bad-disk.md) | fixed |
 |  | [An old copy of a host stopped as overruled, and not as replaced](old-copy-stops-as-overruled.md) | fixed |
+|  | [A restore from a cut of an earlier release closed a host of a fleet that had no `[access]` at all](old-cut-closes-a-host-without-lists.md) | fixed |
 | G5 | [Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts](old-disks-that-lack-a-run.md) | fixed |
 |  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | fixed |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |
@@ -690,6 +698,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A handler's pool job could outlive its abort if an owner began later in the same Python process](owners-hook-hides-a-handlers-job.md) | fixed |
 |  | [A FastAPI middleware that owns a transaction around `call_next` is always vetoed](owning-middleware-is-always-vetoed.md) | fixed |
 |  | [The udev rule waited for a reboot, and probes failed with only IPv6](package-and-container-miss-devices.md) | fixed |
+|  | [On a link of 5 Mbit/s, every second page held the link up for 420 ms](pagers-window-swings-on-a-thin-link.md) | fixed |
 |  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write.](parallel-calls-lose-an-unlocked-functions-update.md) | fixed |
 |  | [Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object.](parallel-calls-lose-an-unnoticed-update.md) | fixed |
 |  | [Parallel calls of one transaction still lose an update in PostgreSQL if they read the row with `RETURNING`.](parallel-calls-lose-an-update-after-returning.md) | fixed |
@@ -709,6 +718,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Before Linux 6.16, a client could freeze its daemon by passing it a socket that lingers](passed-socket-freezes-the-daemon.md) | fixed |
 |  | [A reader that passed a convoy made its lock count as busy](passing-reader-counted-as-a-handover.md) | fixed |
 | H7 | [A paused server kept a cycle standing in which it had no part](paused-bystander.md) | fixed |
+|  | [One paused holder kept a host from fetching the records of any group](paused-holder-idles-every-backfill.md) | fixed |
 |  | [A host that was paused during its roll call stopped, because its guardians had changed members meanwhile](paused-host-took-a-move-for-a-revival.md) | fixed |
 |  | [A relay that was paused delivers the rest of its old batch after its successor has delivered later events.](paused-relay-delivers-beside-its-successor.md) | fixed |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](paused-server-without-room.md) | fixed |
@@ -981,6 +991,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A log that had grown long kept its released files for many seconds](released-files-go-one-at-a-time.md) | fixed |
 |  | [A user who was made a reader, or taken off a list, went on writing in an open transaction](reload-spares-open-transactions.md) | fixed |
 |  | [`reload` stopped at the first host that was down](reload-stops-at-a-dead-host.md) | fixed |
+|  | [`reload` succeeded before a service's new list was logged, so a failover could bring the old one back](reload-succeeds-before-its-list-is-logged.md) | fixed |
 |  | [A client of two hosts could keep all transactions from beginning on any third](remote-owners-fill-a-birth-host.md) | fixed |
 |  | [A removal let the outcome of prepared work be forgotten](removal-forgets-a-commit-that-is-still-prepared.md) | fixed |
 |  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](removal-forgot-earlier-rosters.md) | fixed |
@@ -1155,6 +1166,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [SIGTERM lost Django's `on_commit` hooks, although their transaction committed](sigterm-loses-commit-hooks.md) | fixed |
 |  | [A host without guardians took a far peer for a full network once its near peer missed a ping](silent-near-peer-passed-for-a-queue.md) | fixed |
 |  | [If the first server of a connection string goes silent, the PostgreSQL adapter never reaches the promoted second one.](silent-primary-hides-its-successor.md) | fixed |
+|  | [A second of silence made a planned move close the service before its copy was done](silent-second-cuts-a-move-short.md) | fixed |
 |  | [The simulator reported an id as issued twice when a plan moved to a machine that had just been set back](sim-begins-on-a-set-back-machine.md) | fixed |
 |  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](simulated-work-was-free.md) | fixed |
 |  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | fixed |
@@ -1217,6 +1229,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H9 | [A sweep that was short of processor time went on choosing victims for as long as that took](starved-sweep-had-no-time-limit.md) | fixed |
 | W9 | [A stateless server's `Quit` was ignored, and the transaction committed](stateless-quit.md) | fixed |
 |  | [`status` exited with 0 although all disks were full](status-passes-a-full-disk.md) | fixed |
+|  | [`status` passed a service whose process never finished starting](status-passes-a-server-that-never-starts.md) | fixed |
 |  | [`status` and `services` exited with 0 while a named service ran nowhere](status-passes-a-service-that-runs-nowhere.md) | fixed |
 |  | [A stolen authority's key stayed good while any host was down](stolen-authority-stays-trusted.md) | fixed |
 |  | [A stopped service pinned every host that had ever been on its list](stopped-service-blocks-a-removal.md) | fixed |

@@ -14,4 +14,4 @@ It knows [that the delay is its own](../slow-links.md) only from the calls of ot
 
 ## Tests
 `a_host_with_a_slow_link_serves_its_owners_after_a_stall_although_nobody_calls_it_any_more`, which is expected to fail.
-So is `it_serves_their_retries_after_the_load_has_ended_too`, which has the workload that found it in a fleet. That has never passed.
+So is `it_serves_their_retries_after_the_load_has_ended_too`, which has the workload that found it in a fleet. About half of its seeds show the bug, and a change in the order of messages made the first one pass. So it now demands the promise of eight seeds, the first included.

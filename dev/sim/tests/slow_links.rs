@@ -9,17 +9,18 @@ const SLOW: u16 = 4;
 
 #[test]
 fn a_host_whose_own_link_and_disk_are_slow_keeps_serving_its_owners() {
-    serves_the_first_four_seconds(7.0, "7s", Duration::from_secs(2));
+    serves_the_first_four_seconds(7.0, "7s", Duration::from_secs(2), 1);
 }
 
 // Known issue: journal/bugs/slow-link-needs-callers.md
 #[test]
 #[should_panic(expected = "some never commit")]
 fn it_serves_their_retries_after_the_load_has_ended_too() {
-    serves_the_first_four_seconds(4.0, "5s", Duration::from_secs(5));
+    // About half of all seeds show it.
+    (1..=8).for_each(|seed| serves_the_first_four_seconds(4.0, "5s", Duration::from_secs(5), seed));
 }
 
-fn serves_the_first_four_seconds(load_s: f64, slow_disk: &str, drain: Duration) {
+fn serves_the_first_four_seconds(load_s: f64, slow_disk: &str, drain: Duration, seed: u64) {
     let ms = Duration::from_millis;
     let faults = vec![format!("slow_disk@0s+{slow_disk}:{SLOW}/12ms").parse().unwrap()];
     let workload = Workload { hottest_rate: 2.0, faults, ..Workload::new(8, 3, 600.0, load_s, 1) };
@@ -38,7 +39,7 @@ fn serves_the_first_four_seconds(load_s: f64, slow_disk: &str, drain: Duration) 
             overheads: None,
             drain,
         };
-        let (stories, counters) = play_with_slow_links(&trace, conditions, &[link], 1);
+        let (stories, counters) = play_with_slow_links(&trace, conditions, &[link], seed);
         let due = trace.transactions.iter().zip(&stories).filter(|it| it.0.at_us < 4_000_000);
         assert!(
             due.clone().all(|it| matches!(it.1.end, Some((_, Ending::Done)))),
