@@ -62,8 +62,6 @@ STILL_STARTING = (
 BOUNDS = {
     # journal/bugs/three-bad-disks-across-reboots.md
     "three_backups_start_after_reboots": MISSES_A_COMMIT,
-    # journal/bugs/cloned-machine-beside-a-bad-disk.md
-    "a_machine_goes_back_beside_an_empty_disk": MISSES_A_COMMIT,
     # journal/bugs/false-word-loses-commits.md
     "a_machine_of_three_goes_back": MISSES_A_COMMIT,
 }

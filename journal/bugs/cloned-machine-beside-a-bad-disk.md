@@ -1,8 +1,5 @@
 ---
-state: open
-kind: wrong answer
-note: >
-  Only in groups of four replicas, on machines that show no VM generation.
+state: fixed
 ---
 # A cloned or rolled-back machine can lose a commit beside another bad disk
 
@@ -17,7 +14,7 @@ The gate's model and a story in memory show it.
 Such a machine has all the proof that a healthy one has: it has passed the gate, or finds a marker that its log reaches. Together with a replica that missed the commit it vouches for the bad disk, and the three go on without
 the fourth.
 
-## The fix
+## What was tried first
 The three cannot tell this from one bad disk beside a dead host, where promise 2 demands that they go on: every bit that they hold is the same. So it needs proof from outside the machine's image.
 [The hypervisor's generation](hypervisor-generation-was-ignored.md) now gives that for snapshots and clones with memory, where the kernel shows one. No fix exists for a machine that is shown nothing, or for a
 clone that boots with the same id, name and card: the count does not tell machines apart. [A clone with another name or network card](clone-with-the-same-machine-id.md) is told apart. `amalgam fleet replace` rules out the clone, since it voids the old certificate.
@@ -46,15 +43,31 @@ Nor would it close the gap. Give host 2 an old disk in B, and a plain reboot in 
 In a group of under six, a machine that was cloned or rolled back counts as two bad disks, so this case has three. Six replicas bear it.
 That harmless history has nothing in doubt, so a group could abort all new work in it and still keep the second promise. [A transaction in doubt](three-bad-disks-across-reboots.md#the-argument-with-a-transaction-in-doubt) closes that gap: let one be prepared on host 3 at T.
 
-## Why it is open
-The argument shows only that the first two promises conflict here. Everywhere else a group then waits, and here it loses the commit. The fix is that a replica which is not up to date hears all four.
+## The fix
+That argument shows only that the first two promises conflict here. Everywhere else a group then waits, so now it does here too. A replica of four that is not up to date hears all four, takes the best of their logs, and follows
+[the six's rules for forks](../replicas-by-counting.md#forks). `group/recovery/rollbacks.rs` has the rule. Two up-to-date replicas are still enough in these cases:
 
-A first trial let `needs_count` hold for four replicas unless the fleet has the word on rollbacks. That ended the loss in the test below. It also failed 39 other tests of the core, which were not read one by one. By their names most demand that a rebooted or empty replica opens beside a dead host.
-Still to do: the gate's model, an exception for machines with a VM generation, the simulator's judges, and a replacement for each of those tests.
+| case | why it is safe |
+| --- | --- |
+| The fleet has the word on rollbacks | Nobody who says that it is up to date is wrong |
+| Each replica that says so also shows a VM generation | It would have stopped. A new field in `Holding` says so. An earlier release sends none, and so counts as showing none |
+| The operator vouches | The statement now names rollbacks and clones too |
+| `disks_are_never_restored` is set, and the disk is not lost | The asker has forgotten nothing |
+| It is a newcomer that has run ever since it was a learner | The same |
+| Nothing was committed since a reopening | There is nothing to forget. One sound survivor is enough to show that |
+
+The asker's own generation counts for nothing, since the doubt is about the others. Three replicas hear all anyway, and five commit on four disks.
+
+A first trial only let `needs_count` hold for four. That also made the guardians of an added host wait before they believed its founder, which the rule does not need.
+
+## What it costs
+[A host of four that reboots beside a dead one now waits](reboot-beside-a-dead-host-of-four.md), against the second promise. The main path is unchanged.
+[A clone that boots on a hypervisor with generations](booted-clone-with-a-generation.md) is still not covered.
 
 ## Tests
-`a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.
-`six_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk` and the audit's `a_machine_of_six_goes_back_beside_an_empty_disk` hold six replicas to more.
+`a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` was expected to fail, and passes. `four_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk` tries every pair of seats.
+`a_machine_that_goes_back_unawares_vouches_for_no_empty_disk` runs on real processes. The model's `by_default_a_machine_that_is_cloned_or_set_back_is_safe_beside_a_bad_disk` holds with the rule, and loses a commit without it.
+[The tests that demanded the unsafe opening](../changed-tests-gate.md) were changed.
 
 ## An independent check
 By reading, the proof holds for a machine that differs in nothing: promise 2 demands both a reboot and a lost log beside a silent host, and the loss needs no more than those two steps.

@@ -17,7 +17,7 @@ The daemon reads the count of generations in `/dev/vmclock0`, after each turn an
 the next start drops the marker and counts as a replacement: it must hear every member, and takes the census. The package lets the daemon read the device.
 
 The older VM generation id is of no use here. Linux feeds it to its random numbers and shows it in no file. Its uevent was taken out again, and would come only after the machine had run on.
-So where there is no VMClock device, [the bug remains](cloned-machine-beside-a-bad-disk.md).
+So where there is no VMClock device, [a replica of four that has no proof of its disk hears all the others](cloned-machine-beside-a-bad-disk.md).
 
 ## What it costs
 One system call in each turn, where the device exists. That was not measured. A machine that is merely saved and resumed once restarts its daemon too, and waits for all members of its groups.

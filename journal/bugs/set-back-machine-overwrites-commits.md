@@ -35,4 +35,4 @@ begins with this fault. Both first reproducers, on real processes, now read the 
 
 ## An independent check
 Both reproducers were run again, and read the deposit. In new stories nothing was lost by a guardian that is set back to before its own handover, or by a ward beside a lost disk while all are in reach; with the last holder silent,
-[that is open](cloned-machine-beside-a-bad-disk.md). A ward that is set back to before a reopening [commits with those that were left out](epoch-revived-without-a-census.md).
+[a commit was lost, until a later fix](cloned-machine-beside-a-bad-disk.md). A ward that is set back to before a reopening [commits with those that were left out](epoch-revived-without-a-census.md).

@@ -122,12 +122,20 @@ impl World {
         let knows_its_epoch = member.is_proven
             || vouchers > group.len() / 2
             || self.reaches_most(member.host, ward, group);
+        let must_hear_all = !member.is_proven && self.doubts_vouchers(member.host, group.len());
+        let is_undecided = member.is_between_branches && !self.agree_on_a_branch(ward, logs());
         knows_its_epoch
+            && (!must_hear_all || hears_all && !is_undecided)
             && (is_vouched_for && !member.is_replacement
                 || hears_all && shown >= needed && !rests_on_one_disk && !is_majority_behind)
     }
 
-    /// Whether three of these guardians' logs lie on one branch, which leaves any other branch without a quorum of six.
+    /// Whether a host must reckon with a rolled-back machine among the two that would vouch for it.
+    pub fn doubts_vouchers(&self, host: HostId, replicas: usize) -> bool {
+        replicas == 4 && !self.machine_of(host).map.machines_are_never_rolled_back()
+    }
+
+    /// Whether so many of these guardians' logs lie on one branch that any other branch is left without a quorum.
     fn agree_on_a_branch<'a>(&self, ward: HostId, logs: impl Iterator<Item = &'a Member>) -> bool {
         let end_of = |it: &Member| {
             let state = self.machine_of(it.host).daemon.as_ref()?.host.replicas().state(ward)?;
@@ -135,7 +143,8 @@ impl World {
         };
         let ends = Vec::from_iter(logs.filter(|it| it.host != ward).filter_map(end_of));
         let lineage = &self.truth.lineage;
-        ends.iter().any(|&end| ends.iter().filter(|&&it| lineage.leads_to(it, end)).count() >= 3)
+        let holders = |end| ends.iter().filter(|&&it| lineage.leads_to(it, end)).count();
+        ends.iter().any(|&end| holders(end) >= gate_quorum(self.members(ward).len()))
     }
 
     /// Whether enough of the fleet is in reach to tell a host that its group has other members by now.

@@ -401,7 +401,8 @@ impl World {
         standing(replica) == Some(Standing::Rebuilding)
             && self.machine_of(replica).soundness != Soundness::Sound
             && others().any(|other| !self.are_in_touch(replica, other))
-            && others().filter(vouches).count() < gate_quorum(group.len())
+            && (others().filter(vouches).count() < gate_quorum(group.len())
+                || self.doubts_vouchers(replica, group.len()))
     }
 
     /// A transaction that is still running outlives a cut link that none of its calls took.

@@ -22,12 +22,32 @@ use amalgam_wire::{
     local::{Begin, Call, Cancel, Commit, Notice},
 };
 use anyhow::{Result, bail, ensure};
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_amalgam");
 
 /// Only a test that is failing waits this long.
 pub const LIMIT: Duration = Duration::from_secs(30);
+
+/// What a hypervisor shows of a machine in this generation.
+pub fn vmclock_page(count: u64) -> [u8; 112] {
+    let mut page = [0; 112];
+    page[..4].copy_from_slice(b"VCLK");
+    page[24..32].copy_from_slice(&(1u64 << 8).to_le_bytes());
+    page[104..].copy_from_slice(&count.to_le_bytes());
+    page
+}
+
+/// Every machine shows a VM generation, so two replicas of four can vouch for a third.
+pub fn showing_generations(mut spec: Spec) -> Spec {
+    // All tests share the file, so it is replaced in one step.
+    let directory = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    let (draft, device) = (NamedTempFile::new_in(directory).unwrap(), directory.join("vmclock"));
+    std::fs::write(&draft, vmclock_page(1)).unwrap();
+    draft.persist(&device).unwrap();
+    spec.assignments.push(format!("vmclock={}", device.display()).parse().unwrap());
+    spec
+}
 
 pub struct Fixture {
     cluster: LocalCluster,

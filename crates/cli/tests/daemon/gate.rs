@@ -105,6 +105,21 @@ fn two_old_disks_wait_for_the_host_that_has_the_commit() {
     assert_eq!(cluster.balance(0), 1);
 }
 
+// Known issue: journal/bugs/restored-files-go-unnoticed.md
+#[test]
+#[should_panic(expected = "stands: restored-files-go-unnoticed")]
+fn three_logs_whose_files_were_restored_do_not_open_without_the_commit() {
+    let cluster = Fixture::plain(4);
+    let backups = snapshot(&cluster, &[0, 1, 2]);
+    let laggard = cluster.apply(Fault::Kill, &[3]).unwrap();
+    cluster.deposit(0, &[0]);
+    assert_eq!(cluster.balance(0), 1);
+    cluster.heal(cluster.apply(Fault::Rollback(backups), &[0, 1, 2]).unwrap()).unwrap();
+    cluster.heal(laggard).unwrap();
+    let opens = cluster.wait_ready(LIMIT).is_ok();
+    assert!(!opens || cluster.balance(0) == 1, "stands: restored-files-go-unnoticed");
+}
+
 #[test]
 fn a_machine_that_goes_back_together_with_its_marker_catches_up() {
     let cluster = Fixture::plain(4);
@@ -219,10 +234,7 @@ fn a_group_that_may_have_three_old_disks_waits_for_a_word_about_one_or_the_last_
 
 /// Writes a file that stands in for the hypervisor's page, and gives it to the host at its next start.
 fn show_generation(cluster: &Fixture, host: HostId, count: u64) {
-    let mut page = [0; 112];
-    page[..4].copy_from_slice(b"VCLK");
-    page[24..32].copy_from_slice(&(1u64 << 8).to_le_bytes());
-    page[104..].copy_from_slice(&count.to_le_bytes());
+    let page = vmclock_page(count);
     let (device, config) =
         (cluster.layout().host(host).join("vmclock"), cluster.layout().config(host));
     let mut device = fs::File::options().write(true).create(true).truncate(false).open(device);
@@ -245,6 +257,40 @@ fn a_daemon_stops_once_the_hypervisor_shows_another_generation() {
     assert_says(cluster.wait_for_exit(), "has been set back or cloned");
     cluster.heal(cluster.apply(Fault::Kill, &[0]).unwrap()).unwrap();
     assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn a_machine_that_goes_back_unawares_vouches_for_no_empty_disk() {
+    let cluster = Fixture::plain(4);
+    let earlier = snapshot(&cluster, &[1]);
+    let laggard = cluster.apply(Fault::Kill, &[3]).unwrap();
+    cluster.deposit(2, &[2]);
+    let keeper = cluster.apply(Fault::Kill, &[0]).unwrap();
+    let wiped = cluster.apply(Fault::Wipe, &[2]).unwrap();
+    let reverted = cluster.apply(Fault::Revert(earlier), &[1]).unwrap();
+    [reverted, laggard, wiped].into_iter().for_each(|fault| cluster.heal(fault).unwrap());
+    wait_until_it_says(&cluster, 2, "waits for host 0");
+    cluster.heal(keeper).unwrap();
+    assert_eq!(cluster.balance(2), 1);
+}
+
+#[test]
+fn a_reboot_beside_a_dead_host_waits_for_the_operator_unless_the_others_show_generations() {
+    for shows_generations in [false, true] {
+        let cluster = Fixture::rigged(4);
+        for host in [1, 2].into_iter().filter(|_| shows_generations) {
+            cluster.during(Fault::Kill, &[host], || show_generation(&cluster, host, 7));
+        }
+        cluster.deposit(0, &[0]);
+        wait_until_caught_up(&cluster);
+        let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+        cluster.heal(cluster.apply(Fault::PowerLoss, &[0]).unwrap()).unwrap();
+        if !shows_generations {
+            wait_until_it_says(&cluster, 0, "waits for host 3, since its own copy may be old");
+            fleet(cluster.directory(), "vouch --no-disk-was-restored");
+        }
+        assert_eq!(cluster.balance(0), 1);
+    }
 }
 
 #[test]

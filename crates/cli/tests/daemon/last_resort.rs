@@ -27,8 +27,12 @@ fn cluster_with_papers() -> Fixture {
 }
 
 fn cluster_of(hosts: u32) -> Fixture {
+    adjusted_cluster_of(hosts, |spec| spec)
+}
+
+fn adjusted_cluster_of(hosts: u32, adjust: fn(Spec) -> Spec) -> Fixture {
     let cluster = Fixture::start(hosts, |spec| {
-        Spec { rigged: true, ..spec }.service("files", ["freight", "files"])
+        Spec { rigged: true, ..adjust(spec) }.service("files", ["freight", "files"])
     });
     let request = format!("append papers {}", "x".repeat(256 << 10));
     for _ in 0..PIECES {
@@ -74,7 +78,7 @@ fn the_last_resort_keeps_the_complete_replica_beside_those_that_are_still_fetchi
 
 #[test]
 fn a_replica_that_votes_while_it_fetches_counts_against_the_last_resort() {
-    let cluster = cluster_with_papers();
+    let cluster = adjusted_cluster_of(5, showing_generations);
     let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
     let _slow = rebuild_slowly(&cluster, &[3]);
     eventually(|| {

@@ -191,8 +191,9 @@ impl Host {
         self.inspector.note_process(session, amalgam_wire::inspect::Process { pid, uid });
     }
 
-    /// Says which VM generation the machine shows, for an operator to see.
+    /// Says which VM generation the machine shows. The caller must stop this run once that changes.
     pub fn note_vm_generation(&mut self, generation: Option<u64>) {
+        self.cx.replicas.note_vm_generation(generation.is_some());
         self.inspector.vm_generation = generation;
     }
 

@@ -1,6 +1,6 @@
 //! Daemons that restart on a machine which has stayed up, and so find their markers.
 
-use amalgam_core::{log::MemoryStorage, replica::Standing};
+use amalgam_core::{Placement, log::MemoryStorage, replica::Standing};
 use amalgam_wire::{
     HostId, Outcome,
     replica::{GroupMessage, Knock},
@@ -9,7 +9,7 @@ use amalgam_wire::{
 use crate::{
     gate::assert_nothing_lost,
     stories::open,
-    world::{World, ms},
+    world::{NO_DISK_WAS_RESTORED, World, ms},
 };
 
 impl World {
@@ -39,6 +39,7 @@ fn beside_a_dead_host_all_other_daemons_may_restart_at_once() {
 fn one_machine_may_reboot_or_lose_its_log_meanwhile() {
     for loses_log in [false, true] {
         let mut world = open(0, 4);
+        world.show_generations();
         world.force(100);
         world.kill(world.runs[3]);
         world.kill(world.runs[0]);
@@ -119,6 +120,7 @@ fn so_they_do_after_starts_on_empty_disks() {
 #[test]
 fn and_if_they_are_longer_than_the_logs_that_were_rebuilt_since() {
     let mut world = open(0, 4);
+    world.show_generations();
     for _ in 0..100 {
         world.restart_daemon(0);
         world.reopen().unwrap();
@@ -201,12 +203,97 @@ fn is_rebuilt_without_the_commit(keeps_marker: bool) -> bool {
     reports.any(|it| it.roster.group == 0 && it.caught_up)
 }
 
-// Known issue: journal/bugs/cloned-machine-beside-a-bad-disk.md
 #[test]
-#[should_panic(expected = "stands: cloned-machine-beside-a-bad-disk")]
 fn a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk() {
     assert!(!is_rebuilt_without_the_commit(false), "two bad disks have lost a commit");
-    assert!(!is_rebuilt_without_the_commit(true), "stands: cloned-machine-beside-a-bad-disk");
+    assert!(!is_rebuilt_without_the_commit(true), "a rolled-back machine has vouched");
+}
+
+/// Hosts 0 to 2 commit. One of them then goes back with its marker, a second gets a bad disk, and the third is down.
+fn revert_beside_a_bad_disk(world: &mut World, reverted: HostId, bad: HostId, is_empty: bool) {
+    let marker = world.process(reverted).replicas.marker();
+    let backups = crate::gate::commit_without_host_3(world);
+    world.markers.insert(reverted, marker);
+    world.start_from(reverted, backups[reverted as usize].clone());
+    let disk = if is_empty { MemoryStorage::new() } else { backups[bad as usize].clone() };
+    world.start_from(bad, disk);
+}
+
+#[test]
+fn four_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk() {
+    let pairs = (0..3).flat_map(|reverted| (0..3).map(move |bad| (reverted, bad)));
+    for (seed, (reverted, bad)) in (0..).zip(pairs.filter(|(reverted, bad)| reverted != bad)) {
+        for is_empty in [false, true] {
+            let mut world = open(seed, 4);
+            // Only the reverted machine's own generation would have told anything.
+            (0..4).filter(|&it| it != reverted).for_each(|host| world.show_generation(host));
+            revert_beside_a_bad_disk(&mut world, reverted, bad, is_empty);
+            let holder = 3 - reverted - bad;
+            world.assert_waits(bad, &[&format!("waits for host {holder}"), "rolled back"]);
+            world.start(holder);
+            assert_nothing_lost(&mut world);
+        }
+    }
+}
+
+#[test]
+fn a_site_that_restores_no_disk_rebuilds_no_empty_one_from_a_reverted_machine() {
+    let mut world = World::with_setting(0, Placement::ring(4, 4), true);
+    world.reopen().unwrap();
+    revert_beside_a_bad_disk(&mut world, 1, 2, true);
+    world.assert_waits(2, &["waits for host 0", "is lost", "rolled back"]);
+    world.start(0);
+    assert_nothing_lost(&mut world);
+}
+
+/// Host 3 dies, and host 0 starts again after a reboot, or on an empty disk.
+fn start_beside_a_dead_host(world: &mut World, is_empty: bool) {
+    world.reopen().unwrap();
+    world.force(100);
+    [3, 0].into_iter().for_each(|host| world.kill(world.runs[host]));
+    match is_empty {
+        true => world.start_from(0, MemoryStorage::new()),
+        false => world.start(0),
+    }
+}
+
+#[test]
+fn a_start_beside_a_dead_host_says_why_it_waits_and_goes_on_with_the_operators_word() {
+    for is_empty in [false, true] {
+        let mut world = World::new(0, 4, 4);
+        start_beside_a_dead_host(&mut world, is_empty);
+        world.assert_waits(0, &["waits for host 3", "rolled back", "--no-disk-was-restored"]);
+        world.assure([0], NO_DISK_WAS_RESTORED);
+        assert!(world.count("assurances_taken") > 0);
+        world.reopen().unwrap();
+        world.start(3);
+        assert_nothing_lost(&mut world);
+    }
+}
+
+#[test]
+fn it_does_not_wait_with_the_word_on_rollbacks_or_if_both_others_show_a_generation() {
+    for (has_word, is_empty) in [(false, false), (false, true), (true, false), (true, true)] {
+        let placement = Placement::ring(4, 4).with_machines_are_never_rolled_back(has_word);
+        let mut world = World::placed(0, placement);
+        (1..3).filter(|_| !has_word).for_each(|host| world.show_generation(host));
+        start_beside_a_dead_host(&mut world, is_empty);
+        assert!(world.reopen().unwrap() < ms(300));
+        world.start(3);
+        assert_nothing_lost(&mut world);
+    }
+}
+
+// Known issue: journal/bugs/reboot-beside-a-dead-host-of-four.md
+#[test]
+#[should_panic(expected = "stands: reboot-beside-a-dead-host-of-four")]
+fn a_machine_may_reboot_while_one_of_four_hosts_is_down() {
+    let mut world = World::new(0, 4, 4);
+    start_beside_a_dead_host(&mut world, false);
+    let took = world.reopen();
+    world.start(3);
+    assert_nothing_lost(&mut world);
+    assert!(took.is_some(), "stands: reboot-beside-a-dead-host-of-four");
 }
 
 /// Its own later run holds the seat, and is dead. So it must not leave the host to that one.

@@ -32,8 +32,7 @@ impl Guardian {
         let replicas = Replicas::recover(&config, &mut storage, NOW, 0).unwrap();
         let mut guardian = Self { replicas, storage, out: Outbox::default(), said: Vec::new() };
         guardian.settle();
-        guardian.hear(1, 1, Holding::default());
-        guardian.hear(2, 1, Holding::default());
+        (0..3).for_each(|host| guardian.hear(host, 1, Holding::default()));
         guardian
     }
 

@@ -230,6 +230,7 @@ fn a_guardian_that_is_set_back_commits_no_entry_that_was_replaced_since() {
     });
     cut_off(&mut stage, &[3]);
     stage.swap_disk(0, Default::default());
+    stage.vouch();
     stage.pass_ms(1000);
     let server = stage.server(0, "s");
     stage.heal();

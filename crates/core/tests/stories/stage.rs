@@ -88,6 +88,7 @@ pub struct Stage {
     /// What the network has lost, in case a story wants it to turn up after all.
     pub lost: Vec<(HostId, HostId, Message)>,
     counter: u64,
+    vm_generation: Option<u64>,
 }
 
 impl Stage {
@@ -128,6 +129,7 @@ impl Stage {
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
             counter: 0,
+            vm_generation: None,
         };
         for host in 0..hosts {
             Host::init(&stage.configs[host as usize], &mut stage.disks[host as usize]).unwrap();
@@ -141,7 +143,13 @@ impl Stage {
         let (at, seed) = (host as usize, self.fresh());
         let recovered =
             Host::recover(self.configs[at].clone(), &mut self.disks[at], self.now, seed);
-        self.hosts[at] = Some(recovered.unwrap());
+        self.hosts[at].insert(recovered.unwrap()).note_vm_generation(self.vm_generation);
+    }
+
+    /// From now on every machine shows a VM generation, so two replicas of four can vouch for a third.
+    pub fn show_generations(&mut self) {
+        self.vm_generation = Some(1);
+        self.hosts.iter_mut().flatten().for_each(|it| it.note_vm_generation(self.vm_generation));
     }
 
     /// The operator tells every host that is up that no disk was restored.

@@ -30,6 +30,7 @@ pub struct Directory {
     pub machine: u32,
     pub grace: Duration,
     pub disks_are_never_restored: bool,
+    pub shows_vm_generation: bool,
     /// The latest roster of each group that has left its first, which is in the map.
     changed: BTreeMap<HostId, Roster>,
     /// The segment that holds each of them.
@@ -75,6 +76,7 @@ impl Directory {
             grace,
             machine: config.machine,
             disks_are_never_restored: config.disks_are_never_restored,
+            shows_vm_generation: false,
             changed: BTreeMap::new(),
             written_in: BTreeMap::new(),
             bytes: 0,

@@ -156,6 +156,11 @@ impl Replicas {
         self.groups.iter().any(|group| group.awaits_operator(&self.shared.directory))
     }
 
+    /// Says whether the machine shows a VM generation. If so, the caller must stop this run once that changes.
+    pub fn note_vm_generation(&mut self, is_shown: bool) {
+        self.shared.directory.shows_vm_generation = is_shown;
+    }
+
     /// Takes the operator's word, and returns for how many replicas that was news.
     pub fn assure(&mut self, now: Time, word: Assurance, out: &mut Outbox) -> usize {
         if self.put_off.is_some() {

@@ -79,6 +79,14 @@ impl Quorums {
     pub fn recovers_by_count(self) -> bool {
         self.recovery < self.replicas
     }
+
+    /// Whether a rolled-back machine and one that missed a commit would be enough to vouch for a replica that has
+    /// forgotten it, while another holder could still be asked. That is so only in a group of four.
+    pub fn rollback_can_mislead(self) -> bool {
+        !self.recovers_by_count()
+            && self.overlap_of_others() < self.replicas - 1
+            && self.overlap_of_others() <= self.replicas - self.commit + 1
+    }
 }
 
 /// How many replicas it takes to commit. For a dissolved group that is one, which it never has.
@@ -104,6 +112,7 @@ mod tests {
         for replicas in 1..=64 {
             let quorums = Quorums::of(replicas);
             assert_eq!(quorums.recovers_by_count(), replicas >= 6);
+            assert_eq!(quorums.rollback_can_mislead(), replicas == 4);
             let holders_heard = quorums.recovery + quorums.majority - replicas;
             assert!(holders_heard > BAD_DISKS_BORNE || replicas < 4);
         }

@@ -1,7 +1,7 @@
 //! The restart gate of four replicas: what may happen to them, and what must hold.
 //!
-//! The tests that begin with `by_default` are of the gate as it is without `disks_are_never_restored`.
-//! Those with `hearing_all` add a rule that the product still lacks: see journal/hearing-all-four.md.
+//! The tests that begin with `by_default` are of the gate as it is without `disks_are_never_restored`. Those that
+//! begin with `if_vouchers_are_trusted` add the word on rollbacks, or a VM generation on every machine.
 //! The others are of the rules that both gates share, and of what the one with the timeout survives.
 
 mod protocol;
@@ -410,22 +410,22 @@ fn every_rule_for_progress_is_needed() {
     }
 }
 
-fn by_default(faults: &[Fault], campaigns_max: u8) -> Gate {
+fn trusting(faults: &[Fault], campaigns_max: u8) -> Gate {
     Gate { has_defaults: true, ..Gate::new(faults, campaigns_max).with_everybody_heard() }
 }
 
-fn hearing_all(faults: &[Fault], campaigns_max: u8) -> Gate {
-    Gate { doubts_vouchers: true, ..by_default(faults, campaigns_max) }
-}
-
-#[test]
-fn hearing_all_any_two_faults_are_safe_and_it_waits_only_where_it_must() {
-    assert_any_two_faults_are_borne(hearing_all);
+fn by_default(faults: &[Fault], campaigns_max: u8) -> Gate {
+    Gate { doubts_vouchers: true, ..trusting(faults, campaigns_max) }
 }
 
 #[test]
 fn by_default_any_two_faults_are_safe_and_it_waits_only_where_it_must() {
     assert_any_two_faults_are_borne(by_default);
+}
+
+#[test]
+fn if_vouchers_are_trusted_any_two_faults_are_safe_and_it_waits_less() {
+    assert_any_two_faults_are_borne(trusting);
 }
 
 fn assert_any_two_faults_are_borne(gate: fn(&[Fault], u8) -> Gate) {
@@ -446,7 +446,7 @@ fn assert_any_two_faults_are_borne(gate: fn(&[Fault], u8) -> Gate) {
 }
 
 #[test]
-fn by_default_every_rule_is_needed() {
+fn if_vouchers_are_trusted_every_rule_is_needed() {
     let cases: [(Rule, &[Fault], &[usize]); 7] = [
         (Rule::MarkOnlyIfCurrent, &[RollBack, Resume, RollBack], &[1, 1, 3]),
         (Rule::ResumeKeepsCount, &[Replace, Resume, RollBack], &[1, OLD_COPY, 3]),
@@ -457,47 +457,47 @@ fn by_default_every_rule_is_needed() {
         (Rule::LastTwoMustBeCurrent, &[RollBack, Wipe, Wipe], &[0, 1, 2]),
     ];
     for (rule, faults, victims) in cases {
-        let gate = Gate { victims: victims.to_vec(), ..by_default(faults, 0) };
+        let gate = Gate { victims: victims.to_vec(), ..trusting(faults, 0) };
         assert_eq!(broken_property(gate.clone()), None, "{rule:?}");
         assert_eq!(broken_property(gate.without(rule)), Some(DURABLE), "{rule:?}");
     }
-    let gate = by_default(&[Restart], 0).with_progress();
+    let gate = trusting(&[Restart], 0).with_progress();
     assert_eq!(broken_property(gate.clone()), None);
     assert_eq!(broken_property(gate.without(Rule::RebootIsNoReplacement)), Some(PROGRESS));
 }
 
 #[test]
-fn hearing_all_a_machine_that_is_cloned_or_set_back_is_safe_beside_a_bad_disk() {
+fn by_default_a_machine_that_is_cloned_or_set_back_is_safe_beside_a_bad_disk() {
     for machine in [Fault::Clone, Revert] {
         for faults in [[machine, RollBack], [RollBack, machine], [machine, Wipe], [Wipe, machine]] {
-            assert_eq!(broken_property(hearing_all(&faults, 0)), None, "{faults:?}");
+            assert_eq!(broken_property(by_default(&faults, 0)), None, "{faults:?}");
         }
-        let careless = hearing_all(&[machine, RollBack], 0).without(Rule::RebootHearsAll);
+        let careless = by_default(&[machine, RollBack], 0).without(Rule::RebootHearsAll);
         assert_eq!(broken_property(careless), Some(DURABLE), "{machine:?}");
     }
 }
 
-// Known issue: journal/bugs/cloned-machine-beside-a-bad-disk.md
+// Known issue: journal/bugs/booted-clone-with-a-generation.md
 #[test]
-#[should_panic(expected = "stands: cloned-machine-beside-a-bad-disk")]
-fn by_default_a_clone_that_boots_is_safe_beside_a_bad_disk() {
-    assert_eq!(broken_property(by_default(&[Fault::Clone], 0)), None);
-    let broken = broken_property(by_default(&[Fault::Clone, RollBack], 0));
-    assert_eq!(broken, None, "stands: cloned-machine-beside-a-bad-disk");
+#[should_panic(expected = "stands: booted-clone-with-a-generation")]
+fn if_vouchers_are_trusted_a_clone_that_boots_is_safe_beside_a_bad_disk() {
+    assert_eq!(broken_property(trusting(&[Fault::Clone], 0)), None);
+    let broken = broken_property(trusting(&[Fault::Clone, RollBack], 0));
+    assert_eq!(broken, None, "stands: booted-clone-with-a-generation");
 }
 
 #[test]
 #[ignore = "it takes several minutes"]
-fn by_default_it_is_safe_with_a_third_fault_or_an_election() {
+fn if_vouchers_are_trusted_it_is_safe_with_a_third_fault_or_an_election() {
     let gates = [
-        by_default(&[Resume, RollBack, RollBack], 0),
-        by_default(&[RollBack, Resume, RollBack], 0),
-        by_default(&[RollBack, RollBack, Resume], 0),
-        by_default(&[Resume, RollBack, Wipe], 0),
-        by_default(&[Wipe, RollBack, Wipe], 0),
-        by_default(&[Resume, Resume, Restart], 0).with_progress(),
-        by_default(&[Resume, RollBack], 1),
-        by_default(&[RollBack, Resume], 1),
+        trusting(&[Resume, RollBack, RollBack], 0),
+        trusting(&[RollBack, Resume, RollBack], 0),
+        trusting(&[RollBack, RollBack, Resume], 0),
+        trusting(&[Resume, RollBack, Wipe], 0),
+        trusting(&[Wipe, RollBack, Wipe], 0),
+        trusting(&[Resume, Resume, Restart], 0).with_progress(),
+        trusting(&[Resume, RollBack], 1),
+        trusting(&[RollBack, Resume], 1),
     ];
     for gate in gates {
         assert_eq!(broken_property(gate), None);

@@ -117,7 +117,7 @@ pub(super) enum Command {
     /// End the waits of replicas that cannot rule out a lost commit. If your word is false, commits may be lost
     #[group(required = true, args = ["no_disk_was_restored", "old_machines_are_off"])]
     Vouch {
-        /// No host that runs now was started from a backup, a snapshot or a disk that lost synced writes, unless it has caught up since
+        /// No host that runs now was cloned, rolled back, or started from a backup, a snapshot or a disk that lost synced writes, unless it has caught up since
         #[arg(long)]
         no_disk_was_restored: bool,
         /// Every machine whose host was moved to another is off, and will not run that host again

@@ -13,7 +13,7 @@
 //! it recovers is its own doing. It takes whichever branch enough of its guardians vouch for.
 //!
 //! A branch has no commit if so many guardians hold the other that no quorum is left. A ward that holds such a branch
-//! gives it up, and a ward that meets one counts its holders' votes after all. In a group of six, a guardian that may
+//! gives it up, and a ward that meets one counts its holders' votes after all. In a group of four or six, a guardian that may
 //! have forgotten a branch joins neither until that is so. Without a ward, a guardian gives its branch up once most
 //! guardians have voted from the other, or nobody could be elected.
 
@@ -135,7 +135,7 @@ impl Group {
         self.role.recovery().is_some_and(|it| it.tally.fork == Fork::Undecided)
     }
 
-    /// Whether it may take a log that continues its own. A guardian of six with an old disk may have helped to commit
+    /// Whether it may take a log that continues its own. A guardian with an old disk may have helped to commit
     /// another branch. So where it sees a fork, it takes only a branch that leaves the other too few guardians.
     fn may_take_side(&mut self, holder: Seat, tail: &Append, turn: &Turn) -> bool {
         let minds_forks = self.minds_forks(turn.directory);

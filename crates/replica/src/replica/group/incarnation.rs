@@ -142,7 +142,9 @@ impl Group {
         }
         // Such an answer counts only if it was made after every start that is known here.
         let is_unproven = match body {
-            Body::Holding(holding) => holding.may_be_old() || self.needs_fresh_answers(),
+            Body::Holding(holding) => {
+                holding.may_be_old() || self.needs_fresh_answers(turn.directory)
+            }
             _ => matches!(body, Body::Rebuilding(_)),
         };
         planted!("late-answers-count") || !is_unproven || told == self.store.promises.incarnations
@@ -405,7 +407,7 @@ impl Group {
         for seat in self.others() {
             if told[seat] > self.store.promises.incarnations[seat] {
                 self.store.promises.incarnations[seat] = told[seat];
-                self.forget(seat, turn.now);
+                self.forget(seat, turn);
                 has_learnt = true;
             }
         }
@@ -416,8 +418,8 @@ impl Group {
     }
 
     /// Voids all that an earlier incarnation in this seat has said.
-    fn forget(&mut self, seat: Seat, now: Time) {
-        self.void_answers_for_restart(seat, now);
+    fn forget(&mut self, seat: Seat, turn: &Turn) {
+        self.void_answers_for_restart(seat, turn);
         if let Some(leader) = self.role.leader_mut() {
             leader.forget(seat);
             if !planted!("old-acks-count") {

@@ -215,8 +215,9 @@ impl Group {
         }
         let mut is_news = was_replacement && !self.run.is_replacement();
         let covers_own_disk = self.may_be_vouched_for();
+        let is_count_news = self.quorums.recovers_by_count() || self.needs_count(turn.directory);
         if let Some(recovery) = self.role.recovery_mut().filter(|_| word.no_disk_was_restored) {
-            is_news |= recovery.waive_count() && self.quorums.recovers_by_count();
+            is_news |= recovery.waive_count() && is_count_news;
             if covers_own_disk && !std::mem::replace(&mut recovery.is_intact, true) {
                 self.run.note_up_to_date(self.store.written);
                 is_news = true;

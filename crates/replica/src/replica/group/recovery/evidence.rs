@@ -56,6 +56,10 @@ impl Evidence {
         self.said[from] = holding.clone();
     }
 
+    pub(super) fn shows_vm_generation(&self, seat: Seat) -> bool {
+        self.said[seat].shows_vm_generation()
+    }
+
     /// The seat that still says that the group is new.
     pub fn founder(&self) -> Option<Seat> {
         self.said.iter().position(Holding::founding)
@@ -123,10 +127,8 @@ impl Group {
     /// The founder's disk may be in use for a second time. A smaller group finds that out from the answers of all. One
     /// that goes by a count must look first, or its lost disks would count as logs.
     fn may_believe_founder(&self, turn: &Turn) -> bool {
-        let Some(recovery) = self.role.recovery().filter(|_| self.needs_count(turn.directory))
-        else {
-            return true;
-        };
+        let must_look = self.quorums.recovers_by_count() && self.needs_count(turn.directory);
+        let Some(recovery) = self.role.recovery().filter(|_| must_look) else { return true };
         let tally = &recovery.tally;
         tally.has_count(&self.asker(recovery, turn.directory))
             && tally.of(WARD).is_some()

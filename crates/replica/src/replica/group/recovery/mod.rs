@@ -8,6 +8,7 @@
 //! - **In a group of six, five of the six.** That is the whole rule for a machine that has rebooted.
 //! - **In a smaller group, all.** Or up-to-date replicas that overlap every majority. Such a group has no
 //!   answer to spare, so it also weighs [`evidence`] of bad disks and takes a [census](super::census).
+//!   In a group of four, those replicas are enough only if [none can have been rolled back](rollbacks).
 //! - **A replica that is [known](super::run) to have forgotten nothing** needs only a majority of such replicas.
 //!
 //! An acknowledgement or a vote from before the start may still be on its way. It can only complete a quorum
@@ -15,6 +16,7 @@
 //! their receiver discard what the old one said.
 
 mod evidence;
+mod rollbacks;
 mod stall;
 mod tally;
 mod unstarted;
@@ -165,6 +167,7 @@ impl Group {
         let holding = Holding {
             last: self.node.last(),
             may_be_old: (self.is_recovering() && !self.run.is_up_to_date).then_some(true),
+            shows_vm_generation: turn.directory.shows_vm_generation.then_some(true),
             whereabouts: self.run.whereabouts(turn),
             your_machine: self.machine_in(to),
             your_origin: Some(self.origin_in(to)).filter(|&origin| origin != 0),
@@ -202,10 +205,10 @@ impl Group {
 
     /// The replica in that seat may have passed a commit on to one that had answered before, and then lost
     /// its own disk. So answers count together only if no replica has restarted between them.
-    pub(super) fn void_answers_for_restart(&mut self, seat: Seat, now: Time) {
-        let voids_all = self.needs_fresh_answers();
+    pub(super) fn void_answers_for_restart(&mut self, seat: Seat, turn: &Turn) {
+        let voids_all = self.needs_fresh_answers(turn.directory);
         let Some(recovery) = self.role.recovery_mut() else { return };
-        recovery.ask_again(seat, now);
+        recovery.ask_again(seat, turn.now);
         for seat in recovery.tally.others().filter(|_| !planted!("early-answers-count")) {
             if voids_all || !recovery.tally.is_up_to_date(seat) {
                 recovery.tally.forget(seat);
@@ -214,8 +217,9 @@ impl Group {
     }
 
     /// Whether a restart voids even the answers of replicas that are up to date. It does if their word is not enough.
-    pub(super) fn needs_fresh_answers(&self) -> bool {
-        self.run.is_replacement() || self.quorums.recovers_by_count() && !self.run.is_up_to_date
+    pub(super) fn needs_fresh_answers(&self, directory: &Directory) -> bool {
+        let may_need_count = self.quorums.recovers_by_count() || self.minds_rollbacks(directory);
+        self.run.is_replacement() || may_need_count && !self.run.is_up_to_date
     }
 }
 
@@ -260,10 +264,12 @@ impl Group {
         }
     }
 
-    fn needs_count(&self, directory: &Directory) -> bool {
-        self.role.recovery().is_some_and(|it| !it.is_count_waived)
-            && self.quorums.recovers_by_count()
-            && !(self.run.is_up_to_date || directory.disks_are_never_restored)
+    pub(super) fn needs_count(&self, directory: &Directory) -> bool {
+        let may_have_forgotten = |it: &&Recovery| !(it.is_count_waived || self.run.is_up_to_date);
+        self.role.recovery().filter(may_have_forgotten).is_some_and(|recovery| {
+            self.quorums.recovers_by_count() && !directory.disks_are_never_restored
+                || self.could_be_misled(recovery, directory)
+        })
     }
 
     /// A ward and a lost disk need not, since they can change branch until they have recovered.

@@ -60,7 +60,19 @@ impl Group {
             (self.store.promises.rebuilding, tally.may_be_old().next().is_some());
         let silent = self.in_words(tally.seats_with(|it| it.is_none()));
         let empty = self.in_words(tally.seats_with(|it| it == Some(Answer::Empty)));
+        let doubts_vouchers = self.quorums.rollback_can_mislead()
+            && self.needs_count(directory)
+            && !self.run.is_replacement()
+            && tally.logs() - tally.may_be_old().count() >= self.quorums.overlap_of_others();
         let whom = match (silent, empty) {
+            (Some(silent), _) if doubts_vouchers => {
+                return Some(format!(
+                    "it waits for {silent}, since its own copy {}, and a machine that answers may \
+                     have been rolled back to a snapshot. If that takes too long, no machine was \
+                     rolled back or cloned, and no disk was restored, {VOUCH}",
+                    if is_lost { "is lost" } else { "may be old" }
+                ));
+            }
             (None, None) => return None,
             (None, Some(empty)) if !is_lost && tally.logs() + 1 >= self.quorums.overlap => {
                 return Some(format!(
