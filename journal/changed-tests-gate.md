@@ -1,7 +1,7 @@
 # Tests that changed when a replica of four began to hear all four
 
 [The fix](bugs/cloned-machine-beside-a-bad-disk.md) forbids one opening: a replica of four that has rebooted or has a bad disk goes on after hearing only two others, which may have been rolled back.
-Each test below demanded that opening, or used it to set up another story. No assertion, limit or seed of theirs was eased. A second reader has yet to check this list.
+Each test below demanded that opening, or used it to set up another story. No assertion, limit or seed of theirs was eased.
 
 ## The same story, on machines that show a VM generation
 Each gained one line, `show_generations()`, in itself or in its helper. None of them rolls a running machine back. The files are in `crates/core/tests`.
@@ -38,3 +38,18 @@ Without generations, `a_start_beside_a_dead_host_says_why_it_waits_and_goes_on_w
 | the model's `by_default_every_rule_is_needed` and `by_default_it_is_safe_with_a_third_fault_or_an_election` | They run unchanged, under names that begin with `if_vouchers_are_trusted` | The new rule hides the want of some older ones, which fleets with the word still need |
 | the model's `by_default_any_two_faults_are_safe_and_it_waits_only_where_it_must` | It runs with the new rule, and also as before | With it, a rebooted replica may wait for a dead one |
 | the simulator's judges of progress, in `gates.rs` and `progress.rs` | A replica of four without proof of its disk need not pass until it hears all four, or while it is between two branches. That excuse ends once its host has the word on rollbacks | It is the new wait. The judges of safety are unchanged |
+
+## The second reader's verdict
+The listed changes are sound. With generations a test meets the earlier, laxer gate, so what it says of safety is as strict as before. The audit and the model now demand more.
+The simulator's judges excuse only the new wait, and `awaits_rebuilding` does so for lost disks alone. But no simulated machine shows a generation, so only the stories and the real processes check that exception.
+
+The list missed tests that still passed unchanged, because the new wait hid what they check. `dev/sim/planted.toml` gave most of them away.
+
+| test or planted bug | what was restored |
+| --- | --- |
+| the tests of `no-reminder`, `survivor-forgets-the-reopening` and `ward-stays-on-a-lost-branch` | They show generations, and fail with their bugs again |
+| the test of `witness-of-an-old-term` | The operator vouches for the guardian that restarts, with the same effect |
+| `no-gate` and `gate-gives-up` | They switch off the new rule too, which had made them harmless |
+| `a_machine_that_goes_back_with_its_marker_to_another_generation_vouches_for_no_empty_disk` | Both vouchers show a generation. With one, the empty disk waited whether or not the change was noticed |
+
+The test of `pull-waits-for-room` also passes with its bug. Generations make no difference there, and the cause is not known.

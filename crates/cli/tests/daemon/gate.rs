@@ -296,7 +296,11 @@ fn a_reboot_beside_a_dead_host_waits_for_the_operator_unless_the_others_show_gen
 #[test]
 fn a_machine_that_goes_back_with_its_marker_to_another_generation_vouches_for_no_empty_disk() {
     let cluster = Fixture::plain(4);
-    cluster.during(Fault::Kill, &[1], || show_generation(&cluster, 1, 7));
+    // Host 2 would wait anyway unless both that could vouch for it show one.
+    for host in [1, 3] {
+        cluster.during(Fault::Kill, &[host], || show_generation(&cluster, host, 7));
+        wait_until_caught_up(&cluster);
+    }
     let earlier = snapshot(&cluster, &[1]);
     let laggard = cluster.apply(Fault::Kill, &[3]).unwrap();
     cluster.deposit(2, &[2]);

@@ -922,6 +922,7 @@ fn a_wiped_survivor_is_not_spared_on_the_answer_of_one_that_may_be_old() {
 #[test]
 fn a_survivor_that_loses_its_disk_takes_the_handover_back_although_others_vouch_for_it() {
     let mut stage = Stage::new(8);
+    stage.show_generations();
     let (backup, map) = (stage.backup(2), stage.config(2).placement.clone());
     stage.lose(|from, to, _| [0, 3].contains(&from) != [0, 3].contains(&to));
     let roster = agree(&mut stage, &[1, 2], 10).unwrap();

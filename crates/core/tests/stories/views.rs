@@ -500,6 +500,7 @@ fn a_host_that_is_set_back_serves_no_writer_with_guardians_that_do_not_remember_
         scene.stage.lose(|from, to, _| from == 6 || to == 6);
         scene.stage.set_back(4, snapshot.stage);
         scene.stage.restart(5);
+        scene.stage.vouch();
         scene.stage.pass_ms(110);
         scene.try_call(scene.writer, scene.owner, None, scene.x);
         let heard = scene.wait_for_return(scene.owner);

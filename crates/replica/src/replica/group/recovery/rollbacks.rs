@@ -9,7 +9,9 @@ use crate::replica::directory::Directory;
 impl Group {
     /// Whether a rollback elsewhere could cost a commit, for a replica that has no proof of its own disk.
     pub(super) fn minds_rollbacks(&self, directory: &Directory) -> bool {
-        let has_sound_disk = directory.disks_are_never_restored && !self.knows_of_bad_disk();
+        let has_sound_disk = (directory.disks_are_never_restored || planted!("gate-gives-up"))
+            && !self.knows_of_bad_disk()
+            || planted!("no-gate");
         self.quorums.rollback_can_mislead()
             && !directory.map.machines_are_never_rolled_back()
             && !has_sound_disk
