@@ -312,6 +312,53 @@ fn a_ward_that_is_set_back_beside_a_lost_disk_loses_nothing_while_all_are_in_rea
     assert_nothing_lost(&mut stage, server, 3, "");
 }
 
+/// Hosts 1 and 2 have the commits, and host 3 has what the ward wrote after its rollback. Then host 1 loses its disk.
+fn fork_beside_a_lost_disk(commits: u64, false_writes: u64) -> (Stage, Process) {
+    let (mut stage, snapshot, server) = twins(|_, _| {});
+    cut_off(&mut stage, &[3]);
+    write_for_good(&mut stage, server, commits);
+    stage.crash(1);
+    cut_off(&mut stage, &[2]);
+    stage.set_back(0, snapshot);
+    for lsn in 0..false_writes {
+        write(&mut stage, server, lsn..lsn + 1, FALSE);
+        stage.pass_ms(30);
+    }
+    stage.heal();
+    stage.swap_disk(1, Default::default());
+    stage.pass_ms(3000);
+    (stage, server)
+}
+
+/// Host 2 has not heard that its last entry is committed, so nothing tells the two branches apart.
+#[test]
+fn a_lost_disk_that_has_copied_the_false_branch_does_not_count_for_it() {
+    for false_writes in [1, 2] {
+        let (stage, _) = fork_beside_a_lost_disk(1, false_writes);
+        let status = stage.status(0);
+        assert!(!status.open, "the commit was replaced");
+        assert!(status.standing.contains("logs differ"), "{}", status.standing);
+    }
+}
+
+// Known issue: journal/bugs/lost-disk-between-two-branches.md
+#[test]
+#[should_panic(expected = "stands: lost-disk-between-two-branches")]
+fn four_replicas_open_by_themselves_beside_a_fork_and_a_lost_disk() {
+    let (mut stage, server) = fork_beside_a_lost_disk(1, 2);
+    assert!(stage.status(0).open, "stands: lost-disk-between-two-branches");
+    assert_nothing_lost(&mut stage, server, 1, "");
+}
+
+#[test]
+fn a_lost_disk_takes_the_branch_that_is_known_to_be_committed_whatever_its_length() {
+    for false_writes in 2..5 {
+        let (mut stage, server) = fork_beside_a_lost_disk(3, false_writes);
+        assert!(stage.status(0).open, "{false_writes}");
+        assert_nothing_lost(&mut stage, server, 3, "");
+    }
+}
+
 #[test]
 fn a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one() {
     let (mut stage, snapshot, _) = twins(|_, _| {});

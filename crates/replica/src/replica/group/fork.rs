@@ -75,6 +75,12 @@ impl Group {
         self.condition < Condition::RolledBack
     }
 
+    /// Whether others may count it on the side where its log ends. A guardian that is being rebuilt has merely
+    /// copied that branch, and may have helped to commit the other.
+    pub(super) fn stands_for_its_branch(&self) -> bool {
+        self.seat == WARD || self.seats() < 4 || !self.store.promises.rebuilding
+    }
+
     /// With so many guardians on one side of a fork, the other side has had no quorum, and can get none.
     fn is_decisive(&self, guardians: usize) -> bool {
         guardians > self.seats() - self.quorums.commit
@@ -276,6 +282,9 @@ impl Group {
             return self.node.is_worse_than(tail) && self.may_take_side(holder, tail, turn);
         };
         self.role.recovery_mut().into_iter().for_each(|it| it.take_side(turn.now));
+        if fork.index <= self.node.committed() && self.seats() > 3 {
+            self.branches.refuted = points_of(tail).last();
+        }
         if fork.index > self.node.committed() && !self.weigh_branches(fork, tail, turn) {
             let is_settled = fork.index <= tail.commit || fork.term < end_of(tail).term;
             let is_own_settled = fork.term < self.node.last().term;

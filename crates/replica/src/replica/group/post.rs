@@ -96,7 +96,8 @@ impl Group {
             term: self.node.term(),
             incarnations: self.store.promises.incarnations.clone(),
             epoch: Some(self.roster().epoch).filter(|&epoch| epoch > 0),
-            end: (!matches!(body, Body::Append(_) | Body::Poll(_))).then(|| self.node.end()),
+            end: (!matches!(body, Body::Append(_) | Body::Poll(_)) && self.stands_for_its_branch())
+                .then(|| self.node.end()),
             seal: turn.directory.seal_of(self.store.group),
             shut_outs: turn.directory.shut_outs().filter(|_| self.store.has_handover()),
             ward_in_service: self.store.promises.ward_in_service,

@@ -52,6 +52,13 @@ impl Group {
             );
             return Some(if self.knows_of_bad_disk() { wait } else { or_vouch(wait) });
         }
+        if self.is_lost_between_branches(directory) {
+            return Some(
+                "its own copy is lost, and the others' logs differ, since the machine that wrote them \
+                 was reverted to a snapshot. If this lasts, see `amalgam fleet refound`"
+                    .into(),
+            );
+        }
         let recovery @ Recovery { tally, .. } = self.stalled()?;
         if self.awaits_operator(directory) {
             return self.why_it_needs_the_operator(recovery);
@@ -132,6 +139,18 @@ impl Group {
                 && (self.copying.pull.is_none() || it.tally.fork == Fork::Undecided)
         };
         self.role.recovery().filter(is_stalled)
+    }
+
+    /// It has heard all, and has long been copying one branch after the other, since neither has enough holders.
+    fn is_lost_between_branches(&self, directory: &Directory) -> bool {
+        let is_torn = |it: &Recovery| {
+            it.rounds >= ROUNDS_UNTIL_STALLED
+                && it.tally.fork == Fork::OnOneSide
+                && it.tally.seats_with(|it| it == Some(Answer::Empty)).next().is_some()
+        };
+        self.store.promises.rebuilding
+            && self.role.recovery().is_some_and(is_torn)
+            && self.has_heard_all(directory)
     }
 
     /// It has all that it needs of the members, and has waited long for the census.
