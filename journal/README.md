@@ -261,5 +261,4 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Unjoined writes in Python](unjoined-writes-in-python.md) | What keeps a framework's other connections from committing alone? | They are refused while a transaction is current, unless marked |
 | [No scans](no-scans.md) | How does an event find its transactions? | By an index that may name too many |
 | [One pager](one-pager.md) | How is bulk data copied over a slow link? | In pages that follow the link's speed |
-| [Hearing all four](hearing-all-four.md) | How does a group of four bear a rollback beside a bad disk? | A replica without proof of its disk hears every other |
-| Changed tests, of [rollbacks](changed-tests-rollbacks.md), [Java](changed-tests-java.md), [frameworks](changed-tests-frameworks.md), [limits](changed-tests-limits.md), [stores](changed-tests-stores.md), [joins](changed-tests-joins.md), [PostgreSQL](changed-tests-postgres.md) and [the operator's tools](changed-tests-operator.md) | Is each as strict as before? | Each change, with its reason |
+| Changed tests, of [the gate](changed-tests-gate.md), [rollbacks](changed-tests-rollbacks.md), [Java](changed-tests-java.md), [frameworks](changed-tests-frameworks.md), [limits](changed-tests-limits.md), [stores](changed-tests-stores.md), [joins](changed-tests-joins.md), [PostgreSQL](changed-tests-postgres.md) and [the operator's tools](changed-tests-operator.md) | Is each as strict as before? | Each change, with its reason |

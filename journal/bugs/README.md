@@ -11,8 +11,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [No backup can be taken while a running host is out of reach, or an added host's guardian is down](backup-needs-every-running-host.md) | open |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
+|  | [A clone that boots beside its running original can lose a commit beside a bad disk](booted-clone-with-a-generation.md) | open |
 |  | [A handler that has not joined, and takes every path below its own, does its work for the handshake](catch-all-handler-works-for-the-handshake.md) | open |
-|  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | open |
 |  | [A daemon stops all the transactions of a lost server in one turn](crowd-is-stopped-in-one-turn.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A fleet of hundreds can jam under full load when many hosts fail or starve at once](deaths-still-swamp-a-wide-fleet.md) | open |
@@ -38,6 +38,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
 |  | [With round trips of 2 to 10 ms, the defaults have a p99 of over a second at the standard load](long-round-trips-jam-the-defaults.md) | open |
 |  | [When birth hosts die under load, their callers have waited 4.5 s, and bystanders 3 s](lost-birth-hosts-delay-bystanders.md) | open |
+|  | [With four replicas, a rolled-back ward beside a lost disk can stall its group](lost-disk-between-two-branches.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 |  | [When hundreds of hot keys are past their limit, transactions on cool keys wait too](many-hot-keys-hold-up-cool-ones.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
@@ -64,6 +65,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A raised disk quota can go unnoticed, and a store at its largest size can be refused for good](raised-quota-goes-unnoticed.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [A rolled-back reader can still hear `committed` and then `failure`, if its group also loses power within a second, or it is a plan](readers-mark-is-lost.md) | open |
+|  | [With four replicas, a host that reboots or loses its disk beside a dead one waits for an operator](reboot-beside-a-dead-host-of-four.md) | open |
 |  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | open |
 |  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | open |
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
@@ -202,6 +204,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A jump of the store's clock lets an idempotent request run twice](clock-jump-repeats-an-order.md) | fixed |
 |  | [After a step of its clock, the relay deletes events that NATS has not synced](clock-step-makes-the-relay-lose-events.md) | fixed |
 |  | [A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost](clone-with-the-same-machine-id.md) | fixed |
+|  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | fixed |
 |  | [Each closed connection looked at every plan of its host](closed-connection-looks-at-every-plan.md) | fixed |
 |  | [A collector's password was written to the log, and was not sent to the collector](collector-password-is-logged-and-not-sent.md) | fixed |
 |  | [Commands panicked when their reader had gone](commands-panic-on-a-closed-pipe.md) | fixed |
@@ -596,6 +599,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A host that was restored from an old copy missed its loss after 16 restarts](loss-is-forgotten-after-16-restarts.md) | fixed |
 |  | [A request commits twice if its response is lost or given up after the head](lost-body-commits-twice.md) | fixed |
 |  | [After a restore, a rescue or the last resort, `outcome` called lost commits aborted](lost-commit-is-called-aborted.md) | fixed |
+|  | [A lost disk that had copied a rolled-back ward's branch made that branch win](lost-disk-counts-for-a-false-branch.md) | fixed |
 |  | [A log that lost its end, its mirror's end and its last spare passed for sound](lost-end-without-the-last-spare.md) | fixed |
 | L6 | [A lost last page took many commits with it in silence, even after a clean stop](lost-last-page.md) | fixed |
 |  | [A healthy peer was taken for down, because a ping that its link had lost was not repeated](lost-ping-was-not-repeated-in-a-lull.md) | fixed |
