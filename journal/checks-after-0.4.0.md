@@ -24,7 +24,7 @@ Each was made by somebody who had written none of the change, for 15 to 40 minut
 | PostgreSQL, and Java's pools by reading only | two kinds of hole, a lost write, several missed locks, and a regression | 2 | none |
 | joined calls, flows and Python's frameworks | eight wrong results, and a regression | 6 | none |
 | stores, the shell and receipts | two wrong answers, and two lesser bugs | 2 | two, both restored |
-| the operator's tools | four holes, a wrong answer, and two lesser bugs | 1 | none |
+| the operator's tools | four holes, and two lesser bugs | 2, one since [its fix was taken back](bugs/first-run-repeats-ids.md) | none |
 | scans, the pager and the log | four delays | | none |
 | the gate of four replicas | a loss, shown only in a story | 1 | six planted bugs had gone uncaught, and are caught again |
 

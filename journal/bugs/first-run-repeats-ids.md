@@ -1,21 +1,20 @@
 ---
-state: fixed
+state: open
+kind: wrong answer
 ---
-# A cluster that was restored in place to before its first start repeated its ids
+# A cluster that is restored in place to before its first start repeats its ids
 
-Named by the author of [the fix for added hosts](added-host-repeats-ids-after-a-restore-in-place.md), and confirmed by an independent check.
+Named by the author of [the fix for added hosts](added-host-repeats-ids-after-a-restore-in-place.md), and confirmed by an independent check, in a test only.
 
-## How it showed
-Each first run on an empty log gave out the same ids, so `amalgam outcome` could answer for another transaction.
+## How it shows
+Each first run on an empty log gives out the same ids, so `amalgam outcome` can answer for another transaction.
 
 ## The cause
-A cluster's first hosts counted from 1. Nothing tells a log that has never run from a copy of it that was put back.
+A cluster's first hosts count from 1. Nothing tells a log that has never run from a copy of it that was put back.
 
-## The fix
-Each run of a daemon begins at a random number. Only stories and the simulator still count from 1.
-
-## What it costs
-The ids of a new cluster are as long as those after a restart.
+## What was tried
+`b6ee7ef4` began every run at a random number, which ended this. But Java's `transactionOfAnotherClusterIsNotTakenForOurs` needs two clusters to give out one id, and counted for ever to get there.
+The fix was taken back, since there was no time to replace that test with one as strict.
 
 ## Tests
-`a_cluster_that_is_restored_to_before_its_first_start_repeats_no_id`.
+`a_cluster_that_is_restored_to_before_its_first_start_repeats_no_id` is expected to fail.

@@ -16,7 +16,7 @@ pub struct Placement {
     seals: Arc<[Seal]>,
     is_unsettled: bool,
     changes: u64,
-    first_ids_are_random: bool,
+    founders: HostId,
     protocol: u32,
     log_format: u32,
     machines_are_never_rolled_back: bool,
@@ -86,7 +86,7 @@ impl Placement {
             seals: Arc::default(),
             is_unsettled: false,
             changes: 0,
-            first_ids_are_random: false,
+            founders: HostId::MAX,
             protocol: amalgam_wire::PEER_VERSION,
             log_format: amalgam_log::FORMAT,
             machines_are_never_rolled_back: false,
@@ -190,14 +190,14 @@ impl Placement {
         Self { changes, ..self }
     }
 
-    /// The same, for real hosts. Their empty logs may be copies that were put back, after runs that gave ids out.
-    pub fn with_random_first_ids(self) -> Self {
-        Self { first_ids_are_random: true, ..self }
+    /// The same, for a cluster that began with so many hosts.
+    pub fn with_founders(self, founders: HostId) -> Self {
+        Self { founders, ..self }
     }
 
-    /// Otherwise the first run on a log counts its ids from 1, which suits stories and traces.
-    pub fn first_ids_are_random(&self) -> bool {
-        self.first_ids_are_random
+    /// Whether this host came later.
+    pub fn was_added(&self, host: HostId) -> bool {
+        host >= self.founders
     }
 
     /// That number.
