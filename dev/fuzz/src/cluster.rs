@@ -62,6 +62,8 @@ pub struct Cluster {
     /// The longest timeout that each session has asked for, and so the latest that each transaction may end.
     timeouts: BTreeMap<SessionId, Duration>,
     deadlines: BTreeMap<TxnId, Time>,
+    /// The counters that hosts had when they crashed.
+    counted_before: std::collections::BTreeSet<String>,
     /// Every token so far.
     tokens: Vec<Token>,
     /// By host and place, with their connections.
@@ -92,6 +94,7 @@ impl Cluster {
             hears_of_strangers: false,
             timeouts: BTreeMap::new(),
             deadlines: BTreeMap::new(),
+            counted_before: Default::default(),
             tokens: Vec::new(),
             processes: BTreeMap::new(),
             unread: BTreeMap::new(),
@@ -227,8 +230,17 @@ impl Cluster {
             Host::recover(config(host), disk, self.now, self.rng.random()).ok();
     }
 
+    /// Whether any host has counted this, in any of its runs that a crash has ended or that still goes on.
+    #[cfg(test)]
+    pub fn has_counted(&self, name: &str) -> bool {
+        self.counted_before.contains(name)
+            || self.hosts.iter().flatten().any(|it| it.status().counters.contains_key(name))
+    }
+
     fn crash(&mut self, host: HostId) {
-        self.hosts[host as usize] = None;
+        let crashed = self.hosts[host as usize].take();
+        self.counted_before
+            .extend(crashed.into_iter().flat_map(|it| it.status().counters.into_keys()));
         self.disks[host as usize].power_loss(self.rng.random());
         self.processes.retain(|&(on, _), _| on != host);
         self.inputs.retain(|&(to, _)| to != host);

@@ -218,11 +218,7 @@ fn from_peers() {
 fn made_up_answers_to_fences_restore_records() {
     let has_restored = |seed| {
         let (_, cluster) = heckle_as_peers(&mut SmallRng::seed_from_u64(seed));
-        cluster
-            .hosts
-            .iter()
-            .flatten()
-            .any(|it| it.status().counters.contains_key("records_collected"))
+        cluster.has_counted("records_collected")
     };
     assert!((0..10).any(has_restored));
 }

@@ -115,7 +115,8 @@ async fn run<S: Server>(
                         }
                     };
                     let is_guarded = is_guarded && invoke.is_last != Some(true);
-                    let reply = || waits.guard(is_guarded, &txn, reply());
+                    // Boxed, or the guard would hold several copies of a large future.
+                    let reply = || waits.guard(is_guarded, &txn, Box::pin(reply()));
                     let reply = || escalate(&**server, is_stateless, invoke.txn, reply());
                     let offer = move |answer: &Answer| match answer {
                         Answer::Aborted(_) => Afterword::default(),
