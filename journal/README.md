@@ -254,6 +254,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | --- | --- | --- |
 | [The review of 0.4.0](review-of-0.4.0.md) | What did independent checks find in the release? | 104 reproducers from six habits, and a jam that shows on 56 machines |
 | [The checks since then](checks-after-0.4.0.md) | Do they find fewer bugs? | Not yet by much |
+| [What the fixes cost](cost-of-the-fixes-after-0.4.0.md) | Is anything slower than 0.4.0? | The main job barely. Stores, Python and the proxy lose 10 to 30% |
 | [One reader of SQL](one-reader-of-sql.md) | Who reads a statement's text? | One lexer, for the adapter and for Java |
 | [True endings](true-endings.md) | When has a joined call succeeded? | Only if its callee says so |
 | [One source for a host's config](one-source-for-a-hosts-config.md) | How do rights outlive a restore? | One function gives the config, and drops no restriction |

@@ -17,6 +17,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A fleet of hundreds can jam under full load when many hosts fail or starve at once](deaths-still-swamp-a-wide-fleet.md) | open |
 |  | [An asyncio owner that reads `tx.id` before its first reply can fail with no fault, beside a large call](early-id-fails-beside-large-calls.md) | open |
+|  | [A cluster that is restored in place to before its first start repeats its ids](first-run-repeats-ids.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [Threads that share a gateway's handle lose an update if each reads by one call and writes by another](gateway-threads-lose-an-update.md) | open |
 |  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | open |
@@ -325,7 +326,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [A guardian whose first round trip met a stall delayed takeovers by most of a second](first-round-trip-met-a-stall.md) | fixed |
-|  | [A cluster that was restored in place to before its first start repeated its ids](first-run-repeats-ids.md) | fixed |
 |  | [With five replicas the alerts came one failure too late](five-replicas-lose-their-majority-unalerted.md) | fixed |
 |  | [A flow may change a row that another has read, by an unlocked function or by giving it another key](flows-miss-two-kinds-of-postgres-write.md) | fixed |
 |  | [A Python client that follows a handler's redirect makes `transact` retry until its patience ends](followed-redirect-is-retried.md) | fixed |
