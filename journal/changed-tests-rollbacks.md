@@ -15,3 +15,13 @@ An independent check made this list from the commits, and gave the verdicts.
 | `6c3b9218` | the test of the lost lock | split, and one half expected to fail | Sound. That half is a plain test again, since [the argument has held](bugs/lost-lock-hides-an-earlier-commit.md#it-breaks-no-promise) |
 | `6c3b9218` | `a_handler_is_stopped_in_time_when_its_caller_is_rolled_back` | new, and expected to fail | Stricter |
 | `1aad10cb` | `a_cycle_is_broken_although_much_redo_waits_for_the_disks` | deleted, minutes after it was added | It could not show [its bug](bugs/held-back-server-reports-no-waits.md), which lies in the daemon. That left the bug with no test |
+
+## Changed after the full suite had failed
+A second reader, who wrote none of these, gave the verdicts by reading.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `it_serves_their_retries_after_the_load_has_ended_too` | This expected failure began to pass by chance. It now demands the promise of eight seeds, its own included | As strict |
+| `made_up_answers_to_fences_restore_records` | It failed once groups of four waited longer. It now also sees what a host had counted before a crash | Formally easier to meet, but it was wrong: its own crashes erased the evidence. Seeds and draws are unchanged |
+| A Python test that let a store's handler write unjoined | Reversed | It asserted a bug |
+| `a_cluster_that_is_restored_to_before_its_first_start_repeats_no_id` | New, and now expected to fail, since [its fix was taken back](bugs/first-run-repeats-ids.md) | The same condition. The better way is to replace the Java test's setup, and restore the fix |

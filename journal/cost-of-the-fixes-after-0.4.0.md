@@ -96,3 +96,5 @@ Two virtual machines with 32 cores (AMD EPYC) and 128 GiB each ran nothing else.
 The builds were `cargo build --release`, with `CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 CARGO_PROFILE_RELEASE_DEBUG=0`. So these figures cannot be compared with [the manual's](../docs/benchmarks.md).
 
 **Not timed:** the release's guided build, the main job at its full 6,000 a second, several machines, faults and failover, slow disks, on which the extra fsyncs of labels may show, Java, the gateway, Django, SQLAlchemy, SQL without keys, and any fix by itself.
+
+The box was then added to the code.
