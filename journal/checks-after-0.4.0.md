@@ -30,6 +30,10 @@ Each was made by somebody who had written none of the change, for 15 to 40 minut
 
 The full test suite found [one more regression](bugs/old-poll-used-up-a-repair.md).
 
+## The reproducers afterwards
+99 cases of the review's areas, all but those on limits, ran on a debug build from just before the last three small commits. 96 were gone, and one needs PostgreSQL 17. Two stand: [threads that share a gateway's handle](bugs/gateway-threads-lose-an-update.md), and [a stale host that reaches only removed ones](bugs/stale-host-believes-removed-keys.md).
+The nine on limits, and the controls, ran on earlier builds.
+
 ## Leads that nobody has traced
 - `amalgam sim --seed 108088590080918759` once never came to rest, on a build in mid-change. It passed on three other builds.
 - The planted bug `pull-waits-for-room` is no longer caught by its test.
