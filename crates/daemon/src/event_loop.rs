@@ -21,6 +21,7 @@ use crate::{
     clock::{self, Clock, Wait},
     disk::{self, Disk, wreck::Wreck},
     links::Links,
+    load::Meter,
     machine::Machine,
     open_files,
     poller::{Source, Turn},
@@ -124,6 +125,7 @@ struct Daemon {
     host: Host,
     turn: Turn,
     clock: Clock,
+    meter: Meter,
     sessions: Sessions,
     links: Links,
     disk: Disk,
@@ -175,6 +177,7 @@ impl Daemon {
         Ok(Self {
             host,
             turn,
+            meter: Meter::start(clock.now()),
             clock,
             sessions,
             links,
@@ -190,6 +193,10 @@ impl Daemon {
 
     fn turn(&mut self, events: &Events) -> Result<()> {
         self.turn.now = self.clock.now();
+        if let Some(busy) = self.meter.begin_turn(self.turn.now) {
+            self.host.note_busy(self.turn.now, busy);
+            self.host.outbox().add("loop_busy_us", busy.as_micros() as u64);
+        }
         for event in events {
             self.read(event)?;
         }
@@ -298,6 +305,7 @@ impl Daemon {
             self.machine.wake_at(self.turn.now),
         ];
         let due = times.into_iter().flatten().fold(self.steward.wake_at(), Ord::min);
+        self.meter.end_turn(self.clock.now());
         loop {
             hurry |= self.clock.wake_by(due)? == Wait::Over;
             self.turn.poller.wait(events, hurry.then_some(Duration::ZERO))?;

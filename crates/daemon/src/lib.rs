@@ -20,6 +20,7 @@ mod generation;
 mod guard;
 mod kinship;
 mod links;
+mod load;
 pub mod machine;
 mod open_files;
 mod overlay;

@@ -13,6 +13,8 @@ mod services;
 mod status;
 mod view;
 
+use std::time::Duration;
+
 use amalgam_wire::{
     Abort, HostId, TxnId,
     backup::BackupOrder,
@@ -330,6 +332,12 @@ impl Host {
             self.streams.handle_short_of_space(&mut self.cx);
         }
         self.cx.peers.pacing.flush(now, &mut self.cx.out);
+    }
+
+    /// Says for how long the driver's loop has run, or has waited for a core, since the last such call. That should
+    /// come every few hundredths of a second, and in the first turn after a longer sleep.
+    pub fn note_busy(&mut self, now: Time, busy: Duration) {
+        self.cx.strain.note_busy(now, busy);
     }
 
     /// Says which new work the host takes from now on.

@@ -3,6 +3,9 @@
 //! A timer that fires late shows how long everything waits for the event loop: for the turn in
 //! hand, or for a core. Unlike the time that calls or forces take, that has a known normal value,
 //! and owes nothing to lock waits, disks, distance or dead peers.
+//!
+//! The loop's *load* rises much earlier. It is the share of the time in which the loop runs or waits for a core.
+//! A load near 1 does not show that a host is full, since its turns then grow, and each message costs less.
 
 use std::time::Duration;
 
@@ -13,6 +16,8 @@ const LATENESS_MAX: Duration = Duration::from_millis(3);
 /// One stall, however long, counts for no more than this, which is too little by itself.
 const SAMPLE_MAX: Duration = Duration::from_millis(12);
 const SMOOTHING: u32 = 8;
+/// The load is an average over about this long.
+const LOAD_MEMORY: Duration = Duration::from_millis(100);
 
 /// A strained host is far behind once its answers take longer than this.
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(10);
@@ -29,6 +34,9 @@ const WIDE_FLEET_HOSTS: u32 = 64;
 pub(crate) struct Strain {
     /// Of its timers, on average.
     pub lateness: Duration,
+    /// From 0 to 1.
+    pub load: f32,
+    load_noted_at: Time,
     /// When the timer that is being sampled is due.
     due_at: Option<Time>,
     /// Admission has found it so, and has yet to get back to the usual load.
@@ -48,6 +56,13 @@ impl Strain {
             self.lateness =
                 (self.lateness * (SMOOTHING - 1) + lateness.min(SAMPLE_MAX)) / SMOOTHING;
         }
+    }
+
+    /// See [`crate::Host::note_busy`].
+    pub fn note_busy(&mut self, now: Time, busy: Duration) {
+        let span = now.since(std::mem::replace(&mut self.load_noted_at, now));
+        let weigh = |time: Duration| time.div_duration_f32(LOAD_MEMORY + span);
+        self.load = self.load * weigh(LOAD_MEMORY) + weigh(busy.min(span));
     }
 
     pub fn has_spare_cpu(&self) -> bool {
@@ -80,5 +95,24 @@ impl Strain {
     pub fn answer_time_min(&self) -> Duration {
         let least = if self.is_network_full { NETWORK_ANSWER_TIME } else { Duration::ZERO };
         least.max(3 * self.round_trip).min(NETWORK_LULL)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_load_follows_the_busy_share_however_often_it_is_noted_and_a_long_sleep_ends_it() {
+        for step in [Duration::from_micros(100), Duration::from_millis(20)] {
+            let (mut strain, mut now) = (Strain::default(), Time(0));
+            while now < Time(600_000) {
+                now = now + step;
+                strain.note_busy(now, step * 3 / 4);
+            }
+            assert!((0.74..0.76).contains(&strain.load), "{}", strain.load);
+            strain.note_busy(now + Duration::from_secs(1), step);
+            assert!(strain.load < 0.1);
+        }
     }
 }

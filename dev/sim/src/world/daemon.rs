@@ -1,9 +1,7 @@
 //! Drives one [`Host`] as the real daemon does: inputs gather, a turn takes them, and its outputs
 //! go to the network, the disk and the sockets.
 
-use std::time::Duration;
-
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use amalgam_core::{Host, Input, Output, SessionId, Time, log::DiskRequest};
 use amalgam_wire::{
@@ -38,6 +36,9 @@ pub struct Daemon {
     plans: SentPlans,
     turn_at: Option<Time>,
     busy_until: Time,
+    /// When its last turn began, and since when it has had a reason for another.
+    turned_at: Time,
+    wanted_at: Option<Time>,
     idle_turns: u32,
 }
 
@@ -55,6 +56,8 @@ impl Daemon {
             plans: SentPlans::default(),
             turn_at: None,
             busy_until: Time(0),
+            turned_at: Time(0),
+            wanted_at: None,
             idle_turns: 0,
         }
     }
@@ -124,7 +127,9 @@ impl World {
     pub(super) fn schedule_turn(&mut self, id: MachineId, due: Time) {
         let Some(daemon) = &mut self.machines[id].daemon else { return };
         let free_at = daemon.paused_until.max(daemon.busy_until);
-        let at = due.max(free_at).max(self.agenda.now()) + self.mix.speeds.turn;
+        let due = due.max(self.agenda.now());
+        daemon.wanted_at = Some(daemon.wanted_at.map_or(due, |it| it.min(due)));
+        let at = due.max(free_at) + self.mix.speeds.turn;
         if daemon.turn_at.is_none_or(|planned| at < planned) {
             daemon.turn_at = Some(at);
             self.agenda.at(at, Event::Turn(id));
@@ -157,6 +162,9 @@ impl World {
         if daemon.busy_until + self.mix.speeds.turn < now {
             self.kernel.charge(id, |it| it.wake_up);
         }
+        let asleep = daemon.wanted_at.take().unwrap_or(now).since(daemon.busy_until);
+        let awake = now.since(mem::replace(&mut daemon.turned_at, now)).saturating_sub(asleep);
+        daemon.host.note_busy(reading, awake.saturating_sub(self.mix.speeds.turn));
         daemon.busy_until = now + cpu * daemon.inbox.len() as u32;
         let mut was_short = false;
         let (has_plans, is_displaced) = (self.mix.workload.has_plans, !self.current.contains(&id));
