@@ -14,7 +14,7 @@ A write on a connection that has not joined [commits by itself](bugs/python-writ
 | option | result |
 | --- | --- |
 | Refuse every statement | Reads from a replica or a second database are common, and leave nothing behind |
-| Read the statement's words | It misses a function that writes. Kept only for drivers other than psycopg 3, and for `stream` and `copy` |
+| Read the statement's words | It misses a function that writes. Kept only for drivers other than psycopg and asyncpg, and for streams and cursors |
 | Make the session read-only until the transaction ends | A block that has read beside the transaction could never write after it, since PostgreSQL cannot turn a block back |
 | **Make each statement read-only, in a block or a savepoint of its own** | Chosen. The database judges, and nothing is left on the connection. It takes two more round trips, or three within a block |
 

@@ -18,6 +18,8 @@ Its calls are made in turn, so it must commit. The gateway sees nothing else, so
 
 An independent check tried to break this argument, and could not. A client with a pool of connections sends one thread's requests on several, so connections tell nothing either. To veto every second overwrite of a key would refuse calls that are made in turn, and would still miss a thread that reads and writes in one call.
 
+A second try looked for something outside the requests. On a Unix socket the kernel names the sender's process, but not its thread. And the thread would not do: Go and Node run one flow on several threads, or several on one. To tell the client in each reply that it has read a key twice changes nothing for a client that does not look. The argument stands.
+
 A Python task or job that makes calls for others, and ends before the commit, is in the same position. It gets [the rule that was tried here](own-worker-thread-loses-an-update.md), since it can be seen to loop, and `shared()` is a way out.
 
 **Expected failure.** `two_threads_that_share_a_handle_lose_no_update`.

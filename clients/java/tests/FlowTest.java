@@ -9,6 +9,8 @@ import java.sql.Statement;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import javax.transaction.RollbackException;
 import org.junit.Test;
 
@@ -62,6 +64,36 @@ public class FlowTest extends Fixture {
     } finally {
       txn.rollback();
       worker.shutdown();
+    }
+  }
+
+  @Test
+  public void threadThatIsLeftBetweenTwoStepsVetoesItsTransaction() throws Exception {
+    for (boolean isShared : new boolean[] {true, false}) {
+      manager.begin();
+      var txn = amalgam.current();
+      var hasBegun = new Semaphore(0);
+      var mayEnd = new Semaphore(0);
+      Supplier<String> half =
+          () -> {
+            txn.call(1, "inventory", "add " + cell + " 1");
+            hasBegun.release();
+            mayEnd.acquireUninterruptibly();
+            return "";
+          };
+      Callable<String> resumed =
+          () -> {
+            manager.resume(txn);
+            return half.get();
+          };
+      Rig.inBackground(isShared ? () -> txn.shared(half) : resumed);
+      hasBegun.acquire();
+      try {
+        assertSays("is still in it", assertThrows(RollbackException.class, manager::commit));
+      } finally {
+        mayEnd.release();
+      }
+      assertEquals("0 0", Rig.both(cell));
     }
   }
 

@@ -6,9 +6,11 @@ import queue
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import Any, cast
 
 import pytest
 from helpers import once, once_async, storing
+from starlette.concurrency import run_in_threadpool
 
 from amalgam import AsyncHost, Caller, Rejected, Vetoed
 
@@ -187,25 +189,21 @@ def test_so_does_a_job_unless_its_error_was_taken(host, look):
     assert once(host, 1, "inventory", "count tea") == "1"
 
 
-class Stands(Exception):
-    """The bug has shown. Any other exception fails its test."""
-
-
-# Known issue: journal/bugs/unseen-helper-commits-half.md
-@pytest.mark.xfail(raises=Stands, strict=True)
-async def test_a_task_answers_for_the_threads_that_have_made_its_calls(cluster):
-    has_begun = asyncio.Event()
+@pytest.mark.parametrize("in_thread", (asyncio.to_thread, cast(Any, run_in_threadpool)))
+async def test_a_task_answers_for_the_threads_that_have_made_its_calls(cluster, in_thread):
+    has_begun, may_end = asyncio.Event(), asyncio.Event()
 
     async def move(tx):
-        await asyncio.to_thread(tx.call, 1, "inventory", "add tea 1")
+        await in_thread(tx.call, 1, "inventory", "add tea 1")
         has_begun.set()
-        await asyncio.Event().wait()
+        await may_end.wait()
 
     async with AsyncHost(cluster.socket(0)) as host:
-        with suppress(Vetoed):
+        with pytest.raises(Vetoed, match=r"move` in .* still running"):
             async with host.transaction() as tx:
                 task = asyncio.create_task(move(Caller(tx)))
                 await has_begun.wait()
-        task.cancel()
-        if await once_async(host, 1, "inventory", "count tea") == "1":
-            raise Stands
+        may_end.set()
+        await task
+        await host.transact(lambda tx: asyncio.create_task(move(Caller(tx))))
+        assert await once_async(host, 1, "inventory", "count tea") == "1"

@@ -3,6 +3,7 @@
 
 import asyncio
 import contextvars
+import functools
 import queue
 import threading
 import time
@@ -339,6 +340,55 @@ async def test_an_abort_waits_for_a_worker_that_takes_items_by_a_task(cluster, m
     trace(asyncio.get_running_loop())  # As a server does before it calls `recover`.
     worker = asyncio.create_task(work())
     await asyncio.to_thread(eventually, lambda: jobs._getters)
+    try:
+        assert (await abort_after(cluster, start)).events == ["painted", "ended"]
+    finally:
+        worker.cancel()
+
+
+async def test_an_abort_waits_for_the_task_that_a_worker_starts_for_its_item(cluster, monkeypatch):
+    monkeypatch.setattr("amalgam.server._offspring._PATIENCE_S", 3600)
+    jobs = asyncio.Queue()
+
+    async def work():
+        async with asyncio.TaskGroup() as group:
+            group.create_task(asyncio.sleep(3600))  # It is older than the item.
+            while sign := await jobs.get():
+                group.create_task(sign.paint_soon())
+
+    async def start(sign):
+        jobs.put_nowait(sign)
+
+    trace(asyncio.get_running_loop())
+    worker = asyncio.create_task(work())
+    await asyncio.to_thread(eventually, lambda: jobs._getters)
+    try:
+        assert (await abort_after(cluster, start)).events == ["painted", "ended"]
+    finally:
+        worker.cancel()
+
+
+async def test_an_abort_waits_for_a_worker_that_takes_a_batch_and_then_says_that_it_is_done(
+    cluster,
+):
+    jobs = asyncio.Queue()
+
+    async def work():
+        while True:
+            batch = [await jobs.get()]
+            batch += [jobs.get_nowait() for _ in range(jobs.qsize())]
+            for step in batch:
+                await step()
+            for _ in batch:
+                jobs.task_done()
+
+    async def start(sign):
+        await jobs.put(functools.partial(asyncio.sleep, 0))
+        await jobs.join()
+        jobs.put_nowait(sign.paint_soon)
+        contextvars.Context().run(jobs.put_nowait, functools.partial(asyncio.sleep, 0))
+
+    worker = asyncio.create_task(work())
     try:
         assert (await abort_after(cluster, start)).events == ["painted", "ended"]
     finally:

@@ -3,22 +3,20 @@
 
 import asyncio
 import re
+from contextlib import asynccontextmanager, suppress
 from typing import Annotated
 
 import httpx
 import pytest
 from cluster import ROOT
 from fastapi import Depends, FastAPI, Request
-from fastapi.responses import StreamingResponse
+from fastapi.middleware.gzip import GZipMiddleware
+from fastapi.responses import Response, StreamingResponse
 from helpers import once_async
 
 from amalgam import AsyncHost, Vetoed
 
 pytestmark = pytest.mark.anyio
-
-
-class Stands(Exception):
-    """The bug has shown. Any other exception fails its test."""
 
 
 async def status_of_an_abort(host, scope):
@@ -43,11 +41,92 @@ async def test_no_success_is_sent_before_the_commit(host):
     assert await status_of_an_abort(host, scope) == 500
 
 
-# Known issue: journal/bugs/owning-dependency-answers-before-its-commit.md
-@pytest.mark.xfail(raises=Stands, strict=True)
 async def test_no_success_is_sent_before_the_commit_without_that_scope(host):
-    if await status_of_an_abort(host, None) == 200:
-        raise Stands
+    assert await status_of_an_abort(host, None) == 500
+
+
+def shop_of(host, owner, on_abort):
+    """Its transactions lie around its endpoint, and end only after that has sent its response."""
+    app = FastAPI()
+
+    async def transaction(request: Request):
+        with suppress(*[Vetoed] * (on_abort == "is caught")):
+            async with host.transaction() as request.state.tx:
+                yield
+
+    def own(inner):
+        async def owning(scope, receive, send):
+            try:
+                async with asynccontextmanager(transaction)(Request(scope)):
+                    await inner(scope, receive, send)
+            except Vetoed:
+                if on_abort != "is answered":
+                    raise
+                await Response(status_code=409)(scope, receive, send)
+
+        return owning
+
+    if owner == "middleware":
+        app.add_middleware(own)
+    elif on_abort == "is answered":
+        app.add_exception_handler(Vetoed, lambda *_: Response(status_code=409))
+
+    @app.post("/{fate}", dependencies=[Depends(transaction)] * (owner == "dependency"))
+    async def order(request: Request, fate: str):
+        tx = request.state.tx.shared()
+
+        async def body():
+            yield b"stock: "
+            yield await tx.call(1, "inventory", "add tea 1")
+            if fate == "aborts":
+                tx._doom(Vetoed("as if a server had voted against it"))
+
+        return StreamingResponse(body())
+
+    return httpx.AsyncClient(transport=httpx.ASGITransport(app, raise_app_exceptions=False))
+
+
+@pytest.mark.parametrize("owner", ["dependency", "middleware"])
+async def test_a_response_waits_for_the_transaction_around_it(cluster, owner):
+    async with AsyncHost(cluster.socket(0)) as host:
+        for n, (on_abort, status) in enumerate(
+            [("is raised", 500), ("is caught", 500), ("is answered", 409)], 1
+        ):
+            async with shop_of(host, owner, on_abort) as client:
+                assert (await client.post("http://shop/aborts")).status_code == status
+                assert (await client.post("http://shop/commits")).text == f"stock: {n}"
+
+
+async def test_a_response_waits_for_no_transaction_of_a_task_or_of_its_own_stream(cluster):
+    app, host, tasks = FastAPI(), AsyncHost(cluster.socket(0)), []
+    has_begun, has_heard = asyncio.Event(), asyncio.Event()
+    app.add_middleware(GZipMiddleware, minimum_size=0)
+
+    async def work():
+        async with host.transaction():
+            has_begun.set()
+            await has_heard.wait()
+
+    async def body():
+        async with host.transaction():
+            yield b"begun"
+            await has_heard.wait()
+
+    @app.get("/")
+    async def begin():
+        tasks.append(asyncio.create_task(work()))
+        await has_begun.wait()
+        return StreamingResponse(body())
+
+    async def hear(message):
+        if message.get("body"):
+            has_heard.set()
+
+    request = {"type": "http", "method": "GET", "path": "/", "query_string": b""}
+    async with host:
+        await app(request | {"headers": [(b"accept-encoding", b"gzip")]}, asyncio.Future, hear)
+        await tasks[0]
+    assert has_heard.is_set()
 
 
 @pytest.mark.parametrize("layers", [0, 1])

@@ -6,9 +6,11 @@ import sys
 from contextlib import nullcontext, suppress
 
 import asyncpg  # type: ignore[import-untyped]
+import gevent  # type: ignore[import-untyped]
 import httpx
 import psycopg
 import psycopg2  # type: ignore[import-untyped]
+import psycopg2.extras  # type: ignore[import-untyped]
 import pytest
 from fastapi import Depends, FastAPI, Request
 from sqlalchemy import create_engine, text
@@ -219,14 +221,93 @@ def beside_a_blocking_dependency(shop, host):
     asyncio.run(httpx.AsyncClient(transport=httpx.ASGITransport(app)).post("http://front/"))
 
 
+def function_by_asyncpg(shop, host):
+    async def write():
+        db = await asyncpg.connect(**login(shop))
+        try:
+            await db.fetchval("SELECT bump()")
+        finally:
+            await db.close()
+
+    host.transact(lambda _: asyncio.run(write()))
+
+
+def in_a_greenlet(shop, host):
+    with host.transaction():
+        gevent.spawn(write_by_sqlalchemy, shop).join()
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        bare_psycopg2,
+        function_by_psycopg2,
+        function_by_asyncpg,
+        beside_a_blocking_dependency,
+        in_a_greenlet,
+    ],
+)
+def test_no_write_outlives_the_abort_around_it(shop, host, write):
+    with refused():
+        write(shop, host)
+    assert shop.ask() == 0
+
+
 # Known issue: journal/bugs/unwatched-python-write-commits-alone.md
 @pytest.mark.xfail(raises=Stands, strict=True)
-@pytest.mark.parametrize(
-    "abort",
-    [bare_psycopg2, function_by_psycopg2, bare_psycopg_in_a_block, beside_a_blocking_dependency],
-)
-def test_no_write_outlives_the_abort_around_it(shop, host, abort):
+def test_no_write_of_a_bare_driver_outlives_the_block_around_it(shop, host):
     with pytest.raises((KeyError, Vetoed)):
-        abort(shop, host)
+        bare_psycopg_in_a_block(shop, host)
     if shop.ask():
         raise Stands
+
+
+@pytest.mark.parametrize("mode", ["block", "autocommit", "autocommit within with"])
+@pytest.mark.parametrize("factory", [None, psycopg2.extras.DictConnection])
+def test_psycopg2_reads_under_transact_and_writes_again_after_it(shop, host, mode, factory):
+    db = psycopg2.connect(shop.address, factory)
+    db.autocommit = mode != "block"
+    cursor = db.cursor()
+    for write in [
+        lambda: cursor.execute(query="SELECT bump()"),
+        lambda: cursor.execute(f"COMMIT; {BUMP}; COMMIT"),
+        lambda: cursor.executemany(f"{BUMP} AND n < %s", [[8], [9]]),
+        lambda: cursor.callproc("bump"),
+    ]:
+        with refused():
+            host.transact(lambda _, write=write: write())
+        db.rollback()
+    with db if mode != "autocommit" else nullcontext():
+        host.transact(lambda _: cursor.execute(READ))
+        assert cursor.fetchone()[0] == 0
+        cursor.execute(BUMP)
+        assert bool(db.get_transaction_status()) == (mode != "autocommit")
+    db.close()
+    assert shop.ask() == 1
+
+
+def test_asyncpg_is_left_as_it_was_by_a_read_that_is_stale_cancelled_or_in_a_block(shop, cluster):
+    async def main():
+        db = await asyncpg.connect(**login(shop))
+        await db.fetch(everything := "SELECT * FROM cells")
+        await db.execute("ALTER TABLE cells ADD m int")
+
+        async def work(_):
+            assert len(await db.fetchrow(everything)) == 3
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(db.execute("SELECT pg_sleep(100)"), 0.1)
+            assert not db.is_in_transaction()
+            with pytest.raises(asyncpg.DivisionByZeroError):
+                async with db.transaction():
+                    await db.fetch("SELECT 1 / 0")
+            async with db.transaction():
+                await (await db.prepare(READ)).fetch()
+                with amalgam.outside():
+                    await db.execute(BUMP)
+
+        async with AsyncHost(cluster.socket(1), timeout=60) as host:
+            await host.transact(work)
+        await db.close()
+
+    asyncio.run(main())
+    assert shop.ask() == 1

@@ -188,6 +188,7 @@ public final class AmalgamTransaction implements Transaction {
       }
       isCommitting = true;
     }
+    vetoUnfinishedThread();
     flush();
     int outcome = Status.STATUS_ROLLEDBACK;
     try {
@@ -572,6 +573,17 @@ public final class AmalgamTransaction implements Transaction {
       throw error;
     } finally {
       calls.readLock().unlock();
+    }
+  }
+
+  private void vetoUnfinishedThread() {
+    Thread thread = doom.get() == null ? flows.unfinished() : null;
+    if (thread != null) {
+      String why =
+          thread.getName()
+              + " has worked in the transaction, and is still in it. Commit only once each"
+              + " thread has returned from `shared`, or has called `suspend`";
+      doom(AbortedException.of(Reason.VETOED, why, null));
     }
   }
 

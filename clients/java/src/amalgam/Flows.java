@@ -13,6 +13,9 @@ import java.util.function.Supplier;
  */
 final class Flows {
   private static final long OWN = 0;
+  private static final int GRACE_MILLIS = 1000;
+  /** A thread that ends tells nobody. */
+  private static final int POLL_MILLIS = 10;
 
   private final Thread ownThread = Thread.currentThread();
   private final Set<Thread> sharers = new HashSet<>();
@@ -20,11 +23,17 @@ final class Flows {
   /** The flow that has been given rows by each pool's database. */
   private final Map<Pool, Long> readers = new HashMap<>();
 
+  /** The sharers and resumers that have made a call or a statement since they became one. */
+  private final Set<Thread> workers = new HashSet<>();
+
   private long last = OWN;
 
   /** It is negative for a flow that ends with this one call or statement. */
   synchronized long current() {
     Thread thread = Thread.currentThread();
+    if (thread != ownThread && (sharers.contains(thread) || resumers.containsKey(thread))) {
+      workers.add(thread);
+    }
     if (thread == ownThread || sharers.contains(thread)) {
       return OWN;
     }
@@ -37,6 +46,37 @@ final class Flows {
 
   synchronized void suspend() {
     resumers.remove(Thread.currentThread());
+    noteLeaving();
+  }
+
+  private void noteLeaving() {
+    Thread thread = Thread.currentThread();
+    if (!sharers.contains(thread) && !resumers.containsKey(thread) && workers.remove(thread)) {
+      notifyAll();
+    }
+  }
+
+  /**
+   * Another thread that has worked in the transaction and has not left it, or null. It may be
+   * between two of its steps. It may also have just said that it is done, so it gets a moment.
+   */
+  synchronized Thread unfinished() {
+    if (workers.isEmpty()) {
+      return null;
+    }
+    long end = Workers.inMillis(GRACE_MILLIS);
+    while (true) {
+      workers.removeIf(it -> it == Thread.currentThread() || !it.isAlive());
+      if (workers.isEmpty() || Workers.hasCome(end)) {
+        return workers.stream().findAny().orElse(null);
+      }
+      try {
+        wait(POLL_MILLIS);
+      } catch (InterruptedException interrupt) {
+        Thread.currentThread().interrupt();
+        return workers.stream().findAny().orElse(null);
+      }
+    }
   }
 
   /** Runs the work in the flow of the transaction's own thread. */
@@ -51,6 +91,7 @@ final class Flows {
       synchronized (this) {
         if (isOutermost) {
           sharers.remove(Thread.currentThread());
+          noteLeaving();
         }
       }
     }

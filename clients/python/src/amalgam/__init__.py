@@ -27,6 +27,7 @@ from ._errors import (
     Wait,
 )
 from ._id import TxnId
+from ._imports import watch_early as _watch_early
 from ._owner import AsyncHost
 from ._plan import Committed, Plan
 from ._scope import outside
@@ -62,3 +63,5 @@ __all__ = [
     "Wait",
     "outside",
 ]
+
+_watch_early()

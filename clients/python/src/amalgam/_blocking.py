@@ -16,6 +16,7 @@ from ._bridge import Bridge, background
 from ._callbacks import finished, hide_first_parameter, require_plain
 from ._caller import AsyncCaller
 from ._credential import Credited
+from ._errors import Error
 from ._exchange import Exchange
 from ._id import TxnId
 from ._link import Path
@@ -282,6 +283,10 @@ class Host:
             if not tx._is_handed_over:
                 scope.has_committed = True
                 scope.await_hooks()
+        except Error as error:
+            if tx._scope:
+                tx._scope.failure = error
+            raise
         finally:
             tx._flows.close()  # At exit, the loop may never get to it.
             bridge.post(tx._drop)

@@ -8,9 +8,10 @@ import asyncio
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
+from types import CodeType
 
 from ._errors import Aborted, Vetoed
-from ._lineage import between
+from ._lineage import behind_job, between
 from ._native import Sender
 from ._runners import (
     Path,
@@ -166,8 +167,12 @@ class Flows:
         return self._helpers.setdefault(work, helper)
 
     def _ancestors_of(self, work: Runner) -> list[asyncio.Task[object]]:
-        are_tasks = isinstance(work, asyncio.Task) and isinstance(self.root, asyncio.Task)
-        return between(self.root, work) if are_tasks else []  # type: ignore[arg-type]
+        """A job must be the one that is running."""
+        if not isinstance(self.root, asyncio.Task) or isinstance(work, CodeType):
+            return []
+        if isinstance(work, asyncio.Task):
+            return between(self.root, work)
+        return behind_job(self.root, work)
 
     def _excuse(self, work: Runner) -> None:
         for helper in filter(None, map(self._helpers.get, [work, *self._ancestors_of(work)])):

@@ -1,18 +1,32 @@
-"""What the guards of Django and SQLAlchemy share."""
+"""What the guards of the drivers, of Django and of SQLAlchemy share."""
 
 import sys
+from typing import Any
 
-from ._scope import current
+from ._scope import Scope, current
 from ._statements import only_reads
 
+#: PostgreSQL's code for a write in a read-only block.
+READ_ONLY = "25006"
+SAVEPOINT = "amalgam_unjoined"
+#: The option of a login that has told the proxy what to do.
+LOGIN_OPTION = "amalgam.unjoined_writes"
 
-def adopt(connection: object) -> bool:
-    """Hands a framework's connection to the guard of psycopg 3, if that is its driver."""
+
+def adopt(connection: Any) -> bool:
+    """Hands a framework's connection to the guard of its driver, if that is a psycopg."""
     psycopg = sys.modules.get("psycopg")
-    if not (psycopg and isinstance(connection, psycopg.BaseConnection)):
+    is_psycopg = psycopg and isinstance(connection, psycopg.BaseConnection)
+    if not (is_psycopg or hasattr(connection, "_amalgam_is_frameworks")):
         return False
     connection._amalgam_is_frameworks = True
     return True
+
+
+def is_barred(connection: object, scope: Scope, is_proxy: bool) -> bool:
+    """Whether a driver's connection that cannot join must not write beside this transaction."""
+    is_frameworks = getattr(connection, "_amalgam_is_frameworks", False)
+    return (is_frameworks and not scope.can_undo) or (is_proxy and scope.is_repeated)
 
 
 def check(connection: object, text: str) -> None:

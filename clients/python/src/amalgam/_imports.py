@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Callable, Sequence
+from importlib import import_module
 from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
@@ -38,3 +39,9 @@ def after_import(names: Sequence[str], act: Callable[[str], object]) -> None:
     for name in names:
         if sys.modules.get(name):
             act(name)
+
+
+def watch_early() -> None:
+    """For the libraries whose hooks would come too late at the first transaction."""
+    import_module("amalgam._asgi_owners")
+    after_import(["psycopg2"], lambda _: import_module("amalgam._psycopg2_guard"))

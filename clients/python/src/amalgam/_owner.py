@@ -391,6 +391,10 @@ class AsyncHost:
                 raise
             await tx._finish()
             scope.has_committed = not tx._is_handed_over
+        except Error as error:
+            if tx._scope:
+                tx._scope.failure = error
+            raise
         finally:
             tx._drop()
 

@@ -11,25 +11,23 @@ from typing import Any
 import psycopg
 from psycopg.pq import TransactionStatus
 
+from ._guard import LOGIN_OPTION, READ_ONLY, SAVEPOINT, is_barred
 from ._scope import Scope, current
 from ._statements import has_control, is_inert, only_reads
 
 _Steps = Generator[Any, Any, Any]
 
-_READ_ONLY = "25006"
-_SAVEPOINT = "amalgam_unjoined"
+_LOGIN_OPTION = LOGIN_OPTION.encode()
 
 
 def _scope_for(connection: Any) -> Scope | None:
     """The transaction beside which this connection must not write."""
     if (scope := current()) is None or connection.closed:
         return None
-    if b"amalgam.unjoined_writes" in connection.pgconn.options.lower():
-        return None  # Its login has told the proxy what to do.
-    if getattr(connection, "_amalgam_is_frameworks", False) and not scope.can_undo:
-        return scope
-    is_proxy = connection.pgconn.parameter_status(b"amalgam.proxy")
-    return scope if is_proxy and scope.is_repeated else None
+    if _LOGIN_OPTION in connection.pgconn.options.lower():
+        return None
+    is_proxy = bool(connection.pgconn.parameter_status(b"amalgam.proxy"))
+    return scope if is_barred(connection, scope, is_proxy) else None
 
 
 def _text_of(cursor: Any, query: Any) -> str:
@@ -52,13 +50,13 @@ def _read_only(cursor: Any, scope: Scope, text: str, statement: _Steps) -> _Step
     if is_alone := connection.pgconn.transaction_status == TransactionStatus.IDLE:
         yield from _run(connection, "BEGIN READ ONLY")
     else:
-        yield from _run(connection, f"SAVEPOINT {_SAVEPOINT}", "SET TRANSACTION READ ONLY")
+        yield from _run(connection, f"SAVEPOINT {SAVEPOINT}", "SET TRANSACTION READ ONLY")
     try:
         result = yield from statement
         yield from _run(connection)
     except Exception as error:
         yield from _leave(connection, is_alone)
-        if getattr(error, "sqlstate", None) == _READ_ONLY:
+        if getattr(error, "sqlstate", None) == READ_ONLY:
             scope.refuse_write(error)
         raise
     yield from _leave(connection, is_alone)
@@ -73,7 +71,7 @@ def _leave(connection: Any, is_alone: bool) -> _Steps:
     if is_alone:
         yield from _run(connection, "COMMIT")
     elif connection.pgconn.transaction_status == TransactionStatus.INTRANS:
-        yield from _run(connection, f"RELEASE {_SAVEPOINT}")
+        yield from _run(connection, f"RELEASE {SAVEPOINT}")
 
 
 def _run(connection: Any, *commands: str) -> _Steps:

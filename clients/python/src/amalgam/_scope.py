@@ -13,13 +13,14 @@ from contextvars import Context, ContextVar
 from importlib import import_module
 from typing import Any, NoReturn
 
-from ._errors import Vetoed
+from ._errors import Error, Vetoed
 from ._imports import after_import
 
-#: Each library that runs SQL, and the module whose import begins to watch it.
+#: Each library that runs SQL or starts work, and the module whose import begins to watch it.
 _WATCHERS = {
     "asyncpg": "amalgam._asyncpg_guard",
     "psycopg": "amalgam._psycopg_guard",
+    "gevent.greenlet": "amalgam._gevent_scopes",
     "django.db": "amalgam._django_guard",
     "sqlalchemy": "amalgam._sqlalchemy_guard",
 }
@@ -54,10 +55,12 @@ class Scope:
         self.hooks: list[threading.Thread] = around.hooks if around else []
         #: An abort may run its code again.
         self.is_repeated: bool = is_repeated or bool(self.outer and self.outer.is_repeated)
-        self.is_handler = is_handler
+        self.is_owner, self.is_handler = socket is not None, is_handler
         #: Its server hears of each abort, so it may keep state in a database of its own.
         self.can_undo = can_undo
         self.has_ended = self.has_committed = False
+        #: Why an owner's block has not committed, unless that was the program's own exception.
+        self.failure: Error | None = None
         self._has_refused = False
 
     def refuse_write(self, cause: Exception | None = None) -> NoReturn:
@@ -84,6 +87,25 @@ def current() -> Scope | None:
     while scope and (scope.has_committed or (scope.is_handler and scope.has_ended)):
         scope = scope.outer
     return scope
+
+
+def innermost() -> Scope | None:
+    """The last that the running code has entered, even if it has ended."""
+    return _current.get()
+
+
+@contextmanager
+def borrowed(scope: Scope | None) -> Iterator[None]:
+    """Works in a scope that was entered in another context."""
+    own = _current.get()
+    if scope is own:
+        yield
+        return
+    _current.set(scope)
+    try:
+        yield
+    finally:
+        _current.set(own)
 
 
 @contextmanager

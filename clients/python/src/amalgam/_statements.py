@@ -1,6 +1,6 @@
 """Sorts the statements of a connection that has not joined, in any database's dialect.
 
-Only what is positively recognised passes. With psycopg 3, PostgreSQL itself judges the rest.
+Only what is positively recognised passes. With its own drivers, PostgreSQL judges the rest.
 """
 
 import re

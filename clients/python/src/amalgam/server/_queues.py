@@ -13,23 +13,41 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-from .._lineage import parent_of
+from .._lineage import moment, parent_of, running_children
 
 _Worker = asyncio.Task[Any] | threading.Thread
 _TAKERS = (asyncio.Queue.get.__code__, asyncio.wait_for.__code__)
+#: A task that runs one of these works on no item.
+_IDLERS = (asyncio.Queue.get.__code__, asyncio.Event.wait.__code__)
+#: For a worker that now and then leaves out `task_done`.
+_IN_HAND_MAX = 1 << 16
 
 
 class Item:
     def __init__(self, workers: "Workers", is_awaited: bool) -> None:
         self._workers, self._is_awaited = workers, is_awaited
         self.worker: _Worker | None = None
-        self.is_finished = False
+        self._taken_at = 0
+        self._finished_at: int | None = None
+
+    def hand_to(self, worker: _Worker) -> None:
+        self.worker, self._taken_at = worker, moment()
+
+    def finish(self) -> None:
+        self._finished_at = moment()
 
     def is_done(self) -> bool:
         """A queue that has no worker only keeps its items, as any other state of the server."""
+        is_finished = self._finished_at is not None
         if self.worker is None:
-            return self.is_finished or not (self._is_awaited or self._workers.has_any)
-        return self.is_finished or self._workers.is_idle(self.worker)
+            return is_finished or not (self._is_awaited or self._workers.has_any)
+        if not (is_finished or self._workers.is_idle(self.worker)):
+            return False
+        if not isinstance(self.worker, asyncio.Task):
+            return True
+        # The worker may have left the item to a task of its own.
+        tasks = running_children(self.worker, range(self._taken_at, self._finished_at or moment()))
+        return all(getattr(it.get_coro(), "cr_code", None) in _IDLERS for it in tasks)
 
 
 class Workers:
@@ -40,7 +58,12 @@ class Workers:
         self._queue, self._is_handler = watched, is_handler
         #: By the identity of what was put.
         self._queued: dict[int, deque[Item]] = {}
-        self._in_hand: dict[_Worker, Item] = {}
+        #: What each has taken, and not finished. `None` stands for what no handler has put.
+        self._in_hand: dict[_Worker, deque[Item | None]] = {}
+        #: A worker has called `task_done`. From then on only that ends an item, since a worker may
+        #: take several before it works on the first.
+        self._is_counted = False
+        self._lock = threading.Lock()
         self._take, self._task_done = watched._get, watched.task_done
         watched._get, watched.task_done = self._note_taking, self._note_task_done
 
@@ -63,7 +86,9 @@ class Workers:
         return item
 
     def is_idle(self, worker: _Worker) -> bool:
-        """Whether it has ended, or waits for its next item."""
+        """Whether it has ended, or waits for its next item with none in hand."""
+        if self._is_counted:
+            return worker.done() if isinstance(worker, asyncio.Task) else not worker.is_alive()
         if isinstance(worker, asyncio.Task):
             getters = getattr(self._queue, "_getters", ())
             woken = (
@@ -77,29 +102,53 @@ class Workers:
         return True
 
     def _note_taking(self) -> object:
-        value, worker = self._take(), self._finish()
-        is_worker = not self._is_handler()
-        self.has_any |= is_worker
+        value, worker, item = self._take(), _running(), None
+        if not self._is_counted:
+            self._finish_oldest(worker)
         if alike := self._queued.get(id(value)):
             item = alike.popleft()
             if not alike:
                 self._queued.pop(id(value), None)
-            item.worker, item.is_finished = worker, not is_worker
-            if is_worker:
-                self._in_hand[worker] = item
+        if not self._is_handler():
+            self.has_any = True
+            with self._lock:
+                self._in_hand.setdefault(worker, deque(maxlen=_IN_HAND_MAX)).append(item)
+            if item:
+                item.hand_to(worker)
+        elif item:
+            item.finish()
         return value
 
     def _note_task_done(self) -> None:
-        self._finish()
+        if self._finish_oldest(_running()):
+            self._is_counted = True
+        elif self._is_counted:
+            self._finish_all_if_last()
         self._task_done()
 
-    def _finish(self) -> _Worker:
-        """Whoever is running has finished with its last item."""
-        task = asyncio.current_task() if asyncio._get_running_loop() else None
-        worker = _employer_of(task) if task else threading.current_thread()
-        if item := self._in_hand.pop(worker, None):
-            item.is_finished = True
-        return worker
+    def _finish_oldest(self, worker: _Worker) -> bool:
+        with self._lock:
+            if not (items := self._in_hand.get(worker)):
+                return False
+            if item := items.popleft():
+                item.finish()
+            if not items:
+                del self._in_hand[worker]
+            return True
+
+    def _finish_all_if_last(self) -> None:
+        """For a `task_done` by one who has taken nothing, so that its item is not known."""
+        is_async = isinstance(self._queue, asyncio.Queue)
+        unfinished = self._queue._unfinished_tasks if is_async else self._queue.unfinished_tasks
+        if unfinished - self._queue.qsize() <= 1:
+            for worker in list(self._in_hand):
+                while self._finish_oldest(worker):
+                    pass
+
+
+def _running() -> _Worker:
+    task = asyncio.current_task() if asyncio._get_running_loop() else None
+    return _employer_of(task) if task else threading.current_thread()
 
 
 def _employer_of(task: asyncio.Task[Any]) -> asyncio.Task[Any]:
