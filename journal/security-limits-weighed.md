@@ -18,7 +18,7 @@ The manual names limits that nobody had judged. The question for each: can someb
 | The gateway does not slow guesses | stays | It refuses a port without a password, and any address but loopback without TLS or `--allow-remote`. A delay would not save a weak password from parallel guesses, and a limit for all would let a stranger lock the clients out | |
 | Metrics and spans are plain HTTP | stays | Both are off by default | |
 | Logs and backups are neither encrypted nor signed | stays | Only their owner can read their files. Encryption at rest is a feature | |
-| The adapter's default `sslmode=prefer` verifies nothing | **stays, and is a hole** for a database across a network that is not trusted | The operator writes that address, and it means what it means to every other client of PostgreSQL. To refuse it would stop each service that reaches its database without TLS. That was not done, and the manual names it | |
+| The adapter's default `sslmode=prefer` verifies nothing | was a hole, and [has since been closed](bugs/postgres-default-tls-verifies-nothing.md) | The operator writes that address, and it means what it means to every other client of PostgreSQL. To refuse it would stop each service that reaches its database without TLS. That was not done, and the manual names it | |
 
 Where the last column is empty, the verdict comes from reading the code.
 

@@ -5,12 +5,14 @@ import amalgam.AbortedException;
 import amalgam.Amalgam;
 import amalgam.Resource;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import javax.sql.XAConnection;
 import javax.sql.XADataSource;
 import javax.transaction.RollbackException;
 import org.junit.Test;
+import org.postgresql.xa.PGXADataSource;
 
 /** A database takes part through a pool, and in no other way. */
 public class DriverTest extends PostgresFixture {
@@ -42,6 +44,32 @@ public class DriverTest extends PostgresFixture {
       }
     }
     amalgam.dataSource(cell, Rig.mariadb());
+  }
+
+  @Test
+  public void databaseOnAnotherMachineGetsNoLoginUntilItsTlsIsChosen() throws Exception {
+    var logins = new ArrayList<String>();
+    for (String rest :
+        List.of(
+            "192.0.2.1/shop",
+            "127.0.0.1,[2001:db8::1]:5433/shop?user=sslmode",
+            "192.0.2.1/shop?sslmode=verify-full",
+            "192.0.2.1/shop?user=shop&sslmode=prefer",
+            "127.0.0.1:1,[::1]:1/shop")) {
+      var database =
+          new PGXADataSource() {
+            @Override
+            public XAConnection getXAConnection() throws SQLException {
+              logins.add(rest);
+              throw new SQLException("it has dialled");
+            }
+          };
+      database.setUrl("jdbc:postgresql://" + rest);
+      var error = assertThrows(SQLException.class, () -> amalgam.dataSource(cell, database));
+      assertSays(logins.contains(rest) ? "it has dialled" : "sslmode=verify-full", error);
+    }
+    assertEquals(logins.toString(), 3, logins.size());
+    assertEquals("192.0.2.1/shop?sslmode=verify-full", logins.get(0));
   }
 
   @Test

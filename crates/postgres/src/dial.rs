@@ -89,6 +89,7 @@ async fn reach<T, F: Future<Output = Result<T, Trouble>>>(
             return greet(Box::new(UnixStream::connect(path).await.map_err(unreachable)?)).await;
         }
     };
+    let tls = tls.for_server(address.ip());
     let tries: &[bool] = match tls.mode {
         Mode::Disable => &[false],
         Mode::Allow => &[false, true],

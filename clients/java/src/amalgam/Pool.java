@@ -58,6 +58,7 @@ final class Pool implements DataSource {
     this.database = database;
     tables = new Tables(name);
     this.isolation = isolation == null ? Connection.TRANSACTION_SERIALIZABLE : isolation;
+    Links.check(database);
     try (Session first = openForRecovery()) {
       Setup.accept(first, isolation == null, engines);
       // Only now, since at SERIALIZABLE a prepared branch can make any read fail.

@@ -18,6 +18,7 @@ final class Setup {
   static void accept(Session session, boolean needsLockedReads, Engines engines)
       throws SQLException {
     var server = session.connection.getMetaData();
+    Links.check(server.getURL());
     String product = server.getDatabaseProductName();
     // MySQL's driver shows MariaDB's version with this prefix.
     String version = server.getDatabaseProductVersion().replaceFirst("^5\\.5\\.5-", "");

@@ -26,10 +26,19 @@ use crate::socket::Stream;
 
 /// Its length, and its code.
 const SSL_REQUEST: [u32; 2] = [8, 80_877_103];
+const BY_DEFAULT: &str = "Without an sslmode, a server on another machine must prove its name. Say \
+                          sslmode=verify-full sslrootcert=FILE, or sslmode=prefer if you trust the network";
 
 impl Options {
     /// Has the server at the other end begin TLS. If it has none, the stream stays plain where the mode allows that.
-    pub async fn secure(&self, mut stream: TcpStream, host: &str) -> io::Result<Box<dyn Stream>> {
+    pub async fn secure(&self, stream: TcpStream, host: &str) -> io::Result<Box<dyn Stream>> {
+        self.shake_hands(stream, host).await.map_err(|error| match self.default_roots {
+            Some(_) => io::Error::other(format!("{error}. {BY_DEFAULT}")),
+            None => error,
+        })
+    }
+
+    async fn shake_hands(&self, mut stream: TcpStream, host: &str) -> io::Result<Box<dyn Stream>> {
         if !self.is_direct {
             stream.write_all(SSL_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
             // No more is read, so nothing that came in the clear can pass for the server's word.

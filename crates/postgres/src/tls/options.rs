@@ -1,6 +1,6 @@
 //! What a connection string says about TLS, in libpq's words. `tokio-postgres` knows only a few of them.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, net::IpAddr, path::PathBuf};
 
 use percent_encoding::percent_decode_str;
 
@@ -38,6 +38,8 @@ pub struct Options {
     pub identity: Option<(PathBuf, PathBuf)>,
     /// The handshake comes first, as PostgreSQL 17 allows.
     pub is_direct: bool,
+    /// If no mode was given: those by which a server is verified that is not on this machine.
+    pub default_roots: Option<Roots>,
 }
 
 impl Options {
@@ -55,6 +57,7 @@ impl Options {
         });
         let mut roots =
             roots.map(|it| if it == "system" { Roots::System } else { Roots::File(it.into()) });
+        let is_default = mode.is_none() && roots.is_none();
         let mode = match mode.as_deref() {
             None if roots == Some(Roots::System) => Mode::VerifyFull,
             Some("disable") => Mode::Disable,
@@ -78,6 +81,8 @@ impl Options {
             ),
         };
         let usual = variable("HOME").map(|it| PathBuf::from(it).join(".postgresql/root.crt"));
+        let usual = usual.filter(|it| it.exists()).map(Roots::File);
+        let default_roots = is_default.then(|| usual.clone().unwrap_or(Roots::System));
         match (mode, &roots) {
             (Mode::Disable, _) => roots = None,
             (Mode::VerifyFull, Some(_)) => {}
@@ -88,7 +93,7 @@ impl Options {
                 return Err("sslrootcert is given, but this sslmode would go on without TLS. Use sslmode=verify-full".into());
             }
             (Mode::Allow | Mode::Prefer, None) | (_, Some(_)) => {}
-            (_, None) => roots = usual.filter(|it| it.exists()).map(Roots::File),
+            (_, None) => roots = usual,
         }
         if mode >= Mode::VerifyCa && roots.is_none() {
             return Err("this sslmode verifies the server, and there is no ~/.postgresql/root.crt. Give sslrootcert=FILE, or sslrootcert=system".into());
@@ -97,7 +102,19 @@ impl Options {
             return Err("give both sslcert and sslkey, or neither".into());
         }
         let identity = cert.zip(key).map(|(cert, key)| (cert.into(), key.into()));
-        Ok((Self { mode, roots, identity, is_direct }, rest))
+        Ok((Self { mode, roots, identity, is_direct, default_roots }, rest))
+    }
+
+    /// Those for one server. Unlike libpq, this trusts no network unless it is told to.
+    pub fn for_server(&self, address: IpAddr) -> Self {
+        let address = address.to_canonical();
+        let is_here = address.is_loopback() || address.is_unspecified();
+        match &self.default_roots {
+            Some(roots) if !is_here => {
+                Self { mode: Mode::VerifyFull, roots: Some(roots.clone()), ..self.clone() }
+            }
+            _ => Self { default_roots: None, ..self.clone() },
+        }
     }
 }
 
@@ -174,10 +191,30 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "stands: postgres-default-tls-verifies-nothing")]
     fn a_server_on_another_machine_is_verified_by_default() {
-        let is_trusted = read("host=db.example").is_ok_and(|it| it.0.mode < Mode::VerifyCa);
-        assert!(!is_trusted, "stands: postgres-default-tls-verifies-nothing");
+        for (address, server, expected) in [
+            ("host=db.example", "192.0.2.1", (Mode::VerifyFull, Some(Roots::System))),
+            ("host=localhost", "2001:db8::1", (Mode::VerifyFull, Some(Roots::System))),
+            ("host=db.example sslmode=prefer", "192.0.2.1", (Mode::Prefer, None)),
+            ("host=db.example", "127.0.1.1", (Mode::Prefer, None)),
+            ("host=localhost", "::ffff:127.0.0.1", (Mode::Prefer, None)),
+        ] {
+            let options = read(address).unwrap().0.for_server(server.parse().unwrap());
+            assert_eq!((options.mode, options.roots), expected, "{address} at {server}");
+        }
+    }
+
+    #[tokio::test]
+    async fn by_default_another_machine_without_tls_gets_no_login() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut server, mut heard) = (listener.accept().await.unwrap().0, Vec::new());
+        server.write_u8(b'N').await.unwrap();
+        let options = read("host=db.example").unwrap().0.for_server([192, 0, 2, 1].into());
+        let refusal = options.secure(stream, "db.example").await.err().unwrap();
+        assert!(refusal.to_string().contains("sslmode=prefer"), "{refusal}");
+        assert_eq!(server.read_to_end(&mut heard).await.unwrap(), 8);
     }
 
     #[test]
