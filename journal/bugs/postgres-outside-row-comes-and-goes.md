@@ -1,25 +1,24 @@
 ---
-state: open
-kind: wrong answer
-note: >
-  It takes two commits of that session within one statement. Writers that use the adapter wait.
+state: fixed
 ---
 # A PostgreSQL aggregate or join can count a row that a session which bypasses the adapter adds and removes while that statement runs
 
 Found while [the wider case](postgres-outside-row-is-a-phantom.md) was being fixed.
 
 ## The cause
-The adapter locks the rows that have the wanted values, runs the statement, and looks for new rows. Each of the three has its own snapshot. A row that is committed between the first two, and deleted before the third, is seen only by the statement. A later read in the same transaction may then disagree with it.
+The adapter locked the rows that have the wanted values, ran the statement, and looked for new rows. Each of the three had its own snapshot. A row that was committed between the first two, and deleted before the third, was seen only by the statement.
 
-## Why it is open
+## The fix
 | option | verdict |
 | --- | --- |
 | Let the statement lock what it sees | PostgreSQL allows no `FOR SHARE` with an aggregate, or on the nullable side of a join |
-| Give the statement and the look one snapshot | At `READ COMMITTED` two statements cannot share one, and a higher level would miss acknowledged commits |
+| Give two statements one snapshot | At `READ COMMITTED` they cannot share one, and a higher level would miss acknowledged commits |
 | Lock the table | It is right, and it is how [one indexed read stopped all writers](../postgres-values.md) |
-| Rewrite the statement, so that it reads only the locked rows by their addresses | It should work, and was not built. It needs each table's place in the text, and a new plan for each run |
+| Rewrite the statement, so that it reads only the locked rows | It needs each table's place in the text |
+| **Make the look and the statement one statement** | Chosen. The statement becomes a subquery, under a condition that counts the rows and fails if there are more than were locked |
 
-So no proof says that it cannot be fixed.
+## What it costs
+Such a statement is planned anew for each run, as a join was already. The wrapper takes one round trip to parse, and the look that it replaces took one or more. A statement that finds a row for each of its unique keys is not wrapped. None of this was timed.
 
 ## Tests
-`an_outside_row_that_comes_and_goes_within_one_statement_is_not_counted` is expected to fail.
+`an_outside_row_that_comes_and_goes_within_one_statement_is_not_counted`.

@@ -223,7 +223,7 @@ fn question(shape: &Shape) -> String {
         _ => (triggers(shape), writes_are_plain()),
     };
     let trees = if shape.verb == Verb::Select { "''" } else { TREES };
-    let is_grouped = shape.is_grouped;
+    let (is_grouped, types) = (shape.is_grouped, names(shape.types.iter()));
     let rights = if shape.verb == Verb::Insert { "INSERT" } else { "UPDATE, DELETE" };
     format!(
         "SELECT t.oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, columns.*, keys.*,
@@ -244,6 +244,8 @@ fn question(shape: &Shape) -> String {
            AND NOT EXISTS (SELECT FROM pg_constraint WHERE contypid >= 16384 AND conbin::text ~ {READS})
            AND current_setting('transaction_isolation') = 'read committed'
            AND current_setting('transaction_read_only') = 'off'
+           AND NOT EXISTS (SELECT FROM pg_class c WHERE c.relname = ANY({types}) AND c.oid >= 16384
+                           AND c.oid <> t.oid AND c.relkind IN ('r', 'p', 'v', 'm', 'f'))
            AND {calls_are_plain} AND {writes_are_plain} AND {}",
         literal(&shape.table),
         shape.is_read_alike()

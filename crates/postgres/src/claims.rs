@@ -14,7 +14,11 @@ use std::collections::HashMap;
 use amalgam::{Caller, TxnId, locks::Blockers, server::Waits};
 use tokio::sync::watch;
 
-use crate::{keys::KEYS_MAX, relation::Relation, values::Value};
+use crate::{
+    keys::KEYS_MAX,
+    relation::{PATHS, Relation},
+    values::Value,
+};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Claim {
@@ -203,14 +207,14 @@ impl Claims {
         state.queue.iter().map(|(serial, it)| (it.txn, state.blockers(*serial, it))).collect()
     }
 
-    /// Whether anybody has claimed an absence, or waits to.
+    /// Whether anybody has claimed the absence of a row, or waits to.
     pub fn has_absences(&self) -> bool {
         let state = self.0.borrow();
         state
             .held
             .values()
             .chain(state.queue.iter().map(|it| &it.1))
-            .any(|it| !it.absences.is_empty())
+            .any(|it| it.absences.iter().any(|it| it.table != PATHS))
     }
 }
 
@@ -229,6 +233,12 @@ impl Claimant<'_> {
         };
         let room = self.room();
         absences.len() <= room || absences.iter().filter(is_new).count() <= room
+    }
+
+    pub fn has_all(self, absences: &[Claim]) -> bool {
+        let state = self.claims.0.borrow();
+        let held = state.held.get(&self.serial).map_or(&[][..], |it| &it.absences);
+        absences.iter().all(|it| held.contains(it))
     }
 
     pub fn has_absence_in(self, table: &Relation) -> bool {

@@ -15,6 +15,7 @@ use crate::{
     reach::Reach,
     reasons::reason,
     shape::Strength,
+    strangers::Count,
     values::{Arguments, Value},
 };
 
@@ -103,7 +104,7 @@ impl Locking<'_> {
             keyed,
             is_locked: false,
         }));
-        let (mut read, mut latest) = (Reach::default(), Vec::new());
+        let (mut read, mut latest, mut counts) = (Reach::default(), Vec::new(), Vec::new());
         for _ in 0..members.len() {
             // Few rows first: by a unique key, and then by what the last tables have named.
             let ways =
@@ -114,7 +115,7 @@ impl Locking<'_> {
             let (Way::Keys(keys) | Way::Set(keys)) = &way;
             let (keys, table) = (keys.clone(), members[place].keyed.table.clone());
             read.add(table.root.id, matches!(way, Way::Keys(_)).then(|| keys.clone()));
-            if !self.lock_member(&members[place].keyed, way, arguments).await? {
+            if !self.lock_member(&members[place].keyed, way, arguments, &mut counts).await? {
                 return Ok(None);
             }
             members[place].is_locked = true;
@@ -140,11 +141,8 @@ impl Locking<'_> {
                 latest.push(to.0);
             }
         }
-        let mut done = self.run_on_locked_rows(query, &statement).await?;
-        // It may have seen a row that a session which bypasses the adapter has just added, and may remove before the vote.
-        for member in &members {
-            self.part.rows.absences.check(self.connection, Some(&member.keyed.table)).await?;
-        }
+        let mut done =
+            self.run_on_locked_rows((query, &statement), &join.members[0], &counts).await?;
         done.touched.read = read;
         Ok(Some(Done {
             may_have_written: false,
@@ -154,12 +152,13 @@ impl Locking<'_> {
         }))
     }
 
-    /// False if its rows are too many.
+    /// False if its rows are too many. Adds what would show a stranger among them.
     async fn lock_member(
         &self,
         keyed: &Keyed<'_>,
         way: Way,
         arguments: Arguments<'_>,
+        counts: &mut Vec<Count>,
     ) -> Result<bool, Trouble> {
         let (naming, table) = (keyed.naming(arguments), &keyed.table);
         let keep = || self.command("RELEASE amalgam; SAVEPOINT amalgam");
@@ -167,6 +166,7 @@ impl Locking<'_> {
             Way::Set(keys) => {
                 let Some(set) = self.lock_set(naming, keys).await? else { return Ok(false) };
                 keep().await?;
+                counts.extend(set.count(table));
                 self.keep_set(table, set).await?;
             }
             Way::Keys(mut keys) => {
@@ -180,6 +180,7 @@ impl Locking<'_> {
                 if !has_room {
                     return Ok(false);
                 }
+                counts.extend(Count::of_missing(table, &keys));
                 self.keep_missing(table, keys).await?;
             }
         }

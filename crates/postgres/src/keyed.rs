@@ -26,9 +26,9 @@ use crate::{
     part::{Activity, Part},
     query::{Done, Prepared, Query},
     reach::Reach,
-    readers::write_by_reader,
     scans,
     shape::{OnConflict, Shape, Strength, Verb},
+    strangers::Count,
     values::{Arguments, Value},
 };
 
@@ -463,7 +463,7 @@ impl Locking<'_> {
     /// round trip, which an error prevents.
     async fn send(&self, run: Run<'_>, is_final: bool) -> Result<Done, Trouble> {
         if !run.keyed.locks_itself(run.query, self.txn) {
-            return Box::pin(self.run_on_locked_rows(run.query, run.statement)).await;
+            return Box::pin(self.run_without_locks(run.query, run.statement)).await;
         }
         let done = run.query.run_as(run.statement, self.connection);
         if !is_final {
@@ -474,22 +474,17 @@ impl Locking<'_> {
         done.and_then(|done| released.map(|()| done))
     }
 
-    /// Runs a query that takes no lock itself, since all the rows that it should find have been locked.
-    pub async fn run_on_locked_rows(
+    /// The same once all the rows that it should find have been locked.
+    async fn send_after_locks(
         &self,
-        query: Query<'_>,
-        statement: &Prepared,
+        run: Run<'_>,
+        count: impl FnOnce() -> Option<Count>,
     ) -> Result<Done, Trouble> {
-        let run = query.run_as(statement, self.connection);
-        if !query.is_by_reader(self.txn) {
-            return run.await;
+        if run.keyed.locks_itself(run.query, self.txn) || run.keyed.shape.verb != Verb::Select {
+            return self.send(run, true).await;
         }
-        // It may call a function that only says that it is immutable.
-        self.connection.note_code();
-        match self.read_only(run).await? {
-            Done { may_have_written: true, .. } => Err(write_by_reader()),
-            done => Ok(done),
-        }
+        let (parsed, count) = ((run.query, run.statement), count());
+        Box::pin(self.run_on_locked_rows(parsed, run.keyed.shape, count.as_slice())).await
     }
 
     /// Runs a `SELECT`, `UPDATE` or `DELETE`. One key is likely to find its row, so that is tried first.
@@ -534,13 +529,13 @@ impl Locking<'_> {
         if !self.claim_missing(naming, &mut missing).await? {
             return Ok(None);
         }
-        let done = self.send(run, true).await?;
+        let done = self.send_after_locks(run, || Count::of_missing(&keyed.table, &missing)).await?;
         let found = keys.values.len() - missing.values.len();
         if done.count > found as u64 && !keyed.table.is_aggregated {
             return Err(absences::conflict());
         }
         self.keep_missing(&keyed.table, missing).await?;
-        self.check_for_strangers(run).await.map(|()| Some(done))
+        Ok(Some(done))
     }
 
     /// The same for one that names no unique key.
@@ -549,21 +544,12 @@ impl Locking<'_> {
         let keys = Fixed::by(&shape.conditions, table, arguments).indexed_values(table);
         let Some(keys) = keys.filter(|_| table.can_lock_sets) else { return Ok(None) };
         let Some(set) = self.lock_set(naming, keys).await? else { return Ok(None) };
-        let done = self.send(run, true).await?;
+        let done = self.send_after_locks(run, || set.count(table)).await?;
         if done.count > set.size() && !table.is_aggregated {
             return Err(absences::conflict());
         }
         self.keep_set(&run.keyed.table, set).await?;
-        self.check_for_strangers(run).await.map(|()| Some(done))
-    }
-
-    /// A session that bypasses the adapter may have added a row since the others were locked. A statement that has seen
-    /// that row without locking it must look now, since the row may be gone by the vote.
-    async fn check_for_strangers(&self, run: Run<'_>) -> Result<(), Trouble> {
-        if run.keyed.locks_itself(run.query, self.txn) {
-            return Ok(());
-        }
-        Box::pin(self.part.rows.absences.check(self.connection, Some(&run.keyed.table))).await
+        Ok(Some(done))
     }
 
     /// Claims these keys, which have found no row, and leaves those that still find none. False if they are too many.

@@ -54,6 +54,7 @@ mod outsiders;
 mod overlaps;
 mod parsed;
 mod part;
+mod paths;
 mod patience;
 mod pool;
 mod promises;
@@ -81,6 +82,7 @@ mod sharers;
 mod socket;
 mod sql;
 mod stamps;
+mod strangers;
 mod succession;
 mod suspects;
 mod tables;
@@ -121,6 +123,7 @@ pub struct Database {
 impl Database {
     /// From a connection string, such as `host=/run/postgresql user=billing`, or a URL. It asks for TLS as
     /// libpq's does, by `sslmode`, `sslrootcert`, `sslcert` and `sslkey`, or by `PGSSLMODE` and the like.
+    /// Without an `sslmode`, a server that is not on loopback or a Unix socket is held to `verify-full`.
     pub fn new(address: &str) -> Result<Self> {
         let wrong = |error| Error::Refused(reasons::describe(&error));
         let (tls, rest) = tls::Options::take_from(address, |name| std::env::var(name).ok())

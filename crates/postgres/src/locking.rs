@@ -27,6 +27,7 @@ use crate::{
     keyed::Keyed,
     lock, outsiders,
     part::Part,
+    paths,
     query::{Done, Prepared, Query},
     reach::Reach,
     reasons::reason,
@@ -212,11 +213,15 @@ impl Locking<'_> {
                 types: statement.as_ref().map(Prepared::params),
             };
             let wanting = self.part.rows.want(keyed.naming(arguments));
+            let era = self.adapter.promises.era.load(Relaxed);
             let stamp = known.read_stamp(connection, &opening, self.part.rows.epoch()).await;
             drop(wanting);
             match stamp {
-                Ok(stamp)
-                    if tables.confirm((query.text, shape), &known, stamp, connection).await? =>
+                Ok((stamp, path))
+                    if self.claim_path(&path, era).await?
+                        && tables
+                            .confirm((query.text, shape), &known, stamp, connection)
+                            .await? =>
                 {
                     return Ok(Some(keyed));
                 }
@@ -427,6 +432,8 @@ impl Locking<'_> {
         }
         let era = self.adapter.promises.era.load(Relaxed);
         let mut before = Scans::look_at(sight, self.connection).await?;
+        // Its names are looked up only after this.
+        self.claim_path(&paths::schemas_in(&before.path), era).await?;
         self.part.rows.absences.forget(|table| before.covers(table));
         if query.is_read_only_in(self.txn) {
             self.command(READ_ONLY).await?;
@@ -485,7 +492,10 @@ impl Locking<'_> {
             is_caught && matches!(&done, Err(Trouble::Sql(it)) if it.code().starts_with("42"));
         if (tells_of_catalog
             || schema::may_read(&code, query)
-            || after.has_read_sequence_since(&before))
+            || after.has_read_sequence_since(&before)
+            || self.has_unlocked_row_type(query, &code).await?
+            || after.path != before.path
+                && !self.claim_path(&paths::schemas_in(&after.path), era).await?)
             && !self.claimant().has_absence_in(&CATALOG)
         {
             unlocked.insert(CATALOG, Need::Read);

@@ -21,6 +21,8 @@ pub const CATALOG: Relation = Relation::stand_in(1259, "the catalog");
 pub const FUNCTIONS: Relation = Relation::stand_in(1255, "the functions");
 /// What `IF EXISTS` reads. Those who say that take turns, since most go on to change it.
 pub const NAMES: Relation = Relation::stand_in(2615, "the names in the catalog");
+/// It has a key for each schema. See [`crate::paths`].
+pub const PATHS: Relation = Relation::stand_in(1247, "the names in a search path");
 pub const LARGE_OBJECTS: Relation = Relation::stand_in(2613, "pg_catalog.pg_largeobject");
 /// It has a key for each part.
 pub const UNDONE: Relation = Relation::stand_in(0, "what was read before a ROLLBACK TO");

@@ -54,7 +54,7 @@ const LOOK: &str = "
         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
           AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))
     SELECT whole.*, own.*, pg_stat_get_xact_tuples_updated('pg_class'::regclass) AS class_updates,
-           current_setting('transaction_isolation') AS isolation,
+           current_setting('transaction_isolation') AS isolation, current_setting('search_path') AS path,
            (SELECT count(*) FROM held JOIN pg_sequence ON seqrelid = relation WHERE mode = 'AccessShareLock') AS sequences,
            t.*, (
                SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
@@ -146,6 +146,8 @@ pub struct Scans {
     function_writes: i64,
     /// How many it has read as if they were tables.
     sequences: i64,
+    /// The value of `search_path`.
+    pub path: String,
 }
 
 /// For each cursor, the tables that were locked when it took its snapshot. A later lock comes too late for it.
@@ -252,6 +254,7 @@ impl Scans {
             catalog_writes: row.get("catalog_writes")?,
             function_writes: row.get("function_writes")?,
             sequences: row.get("sequences")?,
+            path: row.get("path")?,
             cursors,
             object_scans,
             object_writes,

@@ -148,6 +148,7 @@ impl Locking<'_> {
         {
             self.wait(self.claimant().wait_for(vec![Claim::any(&FUNCTIONS)])).await?;
         }
+        self.wait(self.claimant().wait_for(self.hiding_claims().await?)).await?;
         let rows =
             connection.query(UNGUARDED, &[&alters(&["schema"]), &connection.file.table]).await?;
         for table in Relation::all(&rows)? {
@@ -160,8 +161,11 @@ impl Locking<'_> {
     pub async fn claim_catalog(&self) -> Result<(), Trouble> {
         let Part { has_changed_catalog: catalog, has_changed_functions: functions, .. } = self.part;
         let all = [(CATALOG, catalog), (NAMES, catalog), (FUNCTIONS, functions)];
-        let claims =
+        let mut claims =
             Vec::from_iter(all.iter().filter(|it| it.1.load(Relaxed)).map(|it| Claim::any(&it.0)));
+        if catalog.load(Relaxed) {
+            claims.extend(Box::pin(self.hiding_claims()).await?);
+        }
         self.wait(self.claimant().take(claims)).await
     }
 

@@ -17,6 +17,7 @@ use crate::{
     locking::Locking,
     reach::Reach,
     shape::Strength,
+    strangers::Count,
     values::Value,
 };
 
@@ -135,6 +136,10 @@ pub struct Locked {
 impl Locked {
     pub fn size(&self) -> u64 {
         self.members.addresses.len() as u64
+    }
+
+    pub fn count(&self, table: &Table) -> Option<Count> {
+        Count::of(table, &self.keys, self.size())
     }
 }
 

@@ -20,7 +20,10 @@ use sqlparser::{
     tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
 };
 
-use crate::values::{Class, Source, Term};
+use crate::{
+    paths::types_in,
+    values::{Class, Source, Term},
+};
 
 /// Each word or operator may make the parser's tree deeper, and a tree is dropped by recursion.
 const OPERATORS_MAX: usize = 4000;
@@ -81,6 +84,10 @@ pub struct Shape {
     pub fields: Vec<String>,
     /// It names a type that may be the user's, with casts or checks of its own.
     pub has_other_types: bool,
+    /// The names that it may use as types.
+    pub types: Vec<String>,
+    /// That of its text, without any semicolon.
+    pub length: usize,
     has_backslash: bool,
 }
 
@@ -191,6 +198,7 @@ impl Shape {
             self.sharing_text = clause.is_none().then(|| format!("{text}\nFOR SHARE"));
             (self.strength, self.is_nowait) = (clause.unwrap_or(Strength::Share), *is_nowait);
         }
+        (self.types, self.length) = (Vec::from_iter(types_in(text)), text.len());
         Self { calls: calls.clone(), has_backslash: text.contains('\\'), ..self }
             .note_names(statement)
     }
@@ -258,6 +266,8 @@ impl Shape {
             calls,
             fields,
             has_other_types: false,
+            types: Vec::new(),
+            length: 0,
             has_backslash: false,
         }
     }

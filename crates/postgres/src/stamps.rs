@@ -16,6 +16,7 @@ use crate::{
     catalog::{Table, names},
     connection::{Connection, Trouble},
     kept, lock,
+    paths::schemas_in,
     raw::Step,
     shape::Shape,
     values::literal,
@@ -66,35 +67,42 @@ impl Known {
         let question = format!(
             "SELECT 'now'::timestamptz, now(), {code}, coalesce({name}::regclass = {id} AND to_regclass({name}) = {id}
                 AND current_setting('transaction_isolation') = 'read committed'
-                AND current_setting('transaction_read_only') = 'off' AND {strings}, false)",
+                AND current_setting('transaction_read_only') = 'off' AND {strings}, false),
+                nullif(current_setting('search_path'), '\"$user\", public')",
             strings = shape.is_read_alike(),
             id = format_args!("{}::oid", table.id)
         );
         Self { table, question: question.into(), stamp: None }
     }
 
-    /// Runs `opening` first, in the same request.
+    /// Runs `opening` first, in the same request. Also gives the schemas of the search path, unless only `public` can be
+    /// hidden there. Whoever hides a table of that locks it, which spares most statements a claim.
     pub async fn read_stamp(
         &self,
         connection: &Connection,
         opening: &[&str],
         epoch: u64,
-    ) -> Result<Stamp, Trouble> {
+    ) -> Result<(Stamp, Vec<String>), Trouble> {
         let texts = opening.iter().copied().chain([&*self.question]);
         let steps = Vec::from_iter(texts.map(|it| Step::Kept(it, &[])));
         let answer = connection.raw.batch(&steps).await?;
-        let Some([Some(mut parsed), Some(began), code, Some(is_usable)]) =
-            answer.first_row().and_then(|it| <[_; 4]>::try_from(it).ok())
+        let Some([Some(mut parsed), Some(began), code, Some(is_usable), path]) =
+            answer.first_row().and_then(|it| <[_; 5]>::try_from(it).ok())
         else {
             return Err(Trouble::Away("it gave no stamp"));
         };
         let epoch = (parsed == began).then_some(epoch);
-        Ok(Stamp {
+        let mut schemas = path.map_or(Vec::new(), |it| schemas_in(&String::from_utf8_lossy(it)));
+        if schemas.iter().skip(1).all(|it| it == "public") {
+            schemas.clear();
+        }
+        let stamp = Stamp {
             parsed: parsed.get_i64(),
             code: code.map(|mut it| it.get_i64()),
             is_usable: is_usable == [1],
             epoch,
-        })
+        };
+        Ok((stamp, schemas))
     }
 }
 

@@ -199,7 +199,7 @@ impl Locking<'_> {
                 other => return Ok(other),
             },
         };
-        let stamp = known.read_stamp(connection, &[], self.part.rows.epoch()).await?;
+        let (stamp, _) = known.read_stamp(connection, &[], self.part.rows.epoch()).await?;
         self.part.rows.next_epoch();
         match tables.confirm((query.text, shape), &known, stamp, connection).await? {
             true => Ok(Some(Keyed::new(shape, known.table))),

@@ -283,7 +283,6 @@ async fn a_name_keeps_its_meaning_while_its_reader_is_open() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "stands: postgres-name-changes-its-meaning")]
 async fn no_table_hides_one_that_is_only_in_its_readers_search_path() {
     let Site { reader, writer, .. } = &Site::start().await;
     let read = "SELECT count(*) FROM far";
@@ -292,5 +291,52 @@ async fn no_table_hides_one_that_is_only_in_its_readers_search_path() {
         "2"
     );
     ask(writer, "SET LOCAL lock_timeout = 1; CREATE TABLE far ()").await;
-    assert_eq!(ask(reader, read).await, "2", "stands: postgres-name-changes-its-meaning");
+    assert_eq!(ask(reader, read).await, "2");
+}
+
+#[tokio::test]
+async fn nothing_that_a_reader_has_named_is_hidden_or_changed_whatever_its_search_path() {
+    let site = Site::start().await;
+    let schema = "CREATE SCHEMA spare CREATE TABLE far (c int);
+        CREATE FUNCTION far_off() RETURNS bigint LANGUAGE plpgsql SET search_path = spare2, a AS
+            'BEGIN RETURN (SELECT count(*) FROM far); END'; CREATE SCHEMA spare2;
+        CREATE FUNCTION blank() RETURNS text LANGUAGE plpgsql AS 'DECLARE it loose; BEGIN it.id := 1; RETURN to_json(it); END';
+        CREATE FUNCTION strays() RETURNS bigint LANGUAGE plpgsql SET work_mem = 99 AS
+            'BEGIN SET LOCAL search_path = spare2, b, a; RETURN (SELECT count(*) FROM far); END';
+        CREATE TABLE pair (x int); CREATE TABLE boxes (id int PRIMARY KEY, p pair); INSERT INTO boxes VALUES (1, '(1)')";
+    site.direct.batch_execute(schema).await.unwrap();
+    let (by_key, usual) = ("SELECT c FROM far WHERE id = 1", r#""$user", public"#);
+    let hide = "CREATE TABLE public.far (id int, c int)";
+    for (path, read, write) in [
+        ("public, a", by_key, hide),
+        ("public, a", "SELECT y.c FROM far x JOIN far y ON y.id = x.c WHERE x.id = 1", hide),
+        ("later, a", "SELECT count(*) FROM far", "ALTER SCHEMA spare RENAME TO later"),
+        ("b, public", "SELECT count(*) FROM shown", "CREATE VIEW b.shown AS SELECT 1"),
+        ("b, public", "SELECT 1.5::small", "CREATE DOMAIN b.small AS numeric"),
+        (usual, "SELECT count(*) FROM shown", "CREATE SCHEMA clerk CREATE TABLE shown ()"),
+        (usual, "SELECT blank()", "ALTER TABLE loose ADD x int"),
+        (usual, "SELECT strays()", "CREATE TABLE spare2.far ()"),
+        (usual, "SELECT to_json(p) FROM boxes WHERE id = 1", "ALTER TABLE pair ADD y int"),
+        (usual, "SELECT far_off()", "CREATE TABLE spare2.far ()"),
+        (usual, "SELECT to_json(x) FROM (SELECT (NULL::loose).*) x", "ALTER TABLE loose ADD x int"),
+        (
+            usual,
+            "SELECT to_json('(1,2,c)'::loose) FROM plain WHERE id = 1",
+            "ALTER TABLE loose RENAME c TO d",
+        ),
+    ] {
+        let before = format!("SET LOCAL search_path = {path}");
+        let pair = Pair { read, write, around_read: [&before, ""], ..Pair::default() };
+        site.assert_one_waits(pair).await;
+        site.assert_one_waits(Pair { is_write_first: true, ..pair }).await;
+    }
+}
+
+#[tokio::test]
+async fn a_new_tenant_waits_for_no_reader_of_another() {
+    let Site { reader, writer, .. } = &Site::start().await;
+    let read = "BEGIN; SET LOCAL search_path = a, b, public; SELECT count(*) FROM far";
+    assert_eq!(ask(reader, read).await, "2");
+    let make = "BEGIN; SET LOCAL lock_timeout = '5s'; CREATE SCHEMA c; CREATE TABLE c.far (); COMMIT; SELECT 1";
+    assert_eq!(ask(writer, make).await, "1");
 }

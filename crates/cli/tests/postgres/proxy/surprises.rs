@@ -91,23 +91,35 @@ async fn an_outside_row_that_is_seen_without_a_lock_aborts_its_reader() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "stands: postgres-outside-row-comes-and-goes")]
 async fn an_outside_row_that_comes_and_goes_within_one_statement_is_not_counted() {
     let fleet = Fleet::start(2).await;
     let schema = "CREATE INDEX ON cells (n); CREATE FUNCTION pause(bigint) RETURNS bigint IMMUTABLE LANGUAGE plpgsql
                   AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN $1; END'";
     fleet.alter(schema).await;
     let outside = fleet.bypass(1).await;
-    outside.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
-    let remove = async || {
-        let paused = "SELECT mode FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
-        crate::fleet::eventually(async || !fleet.peek(1, paused).await.is_empty()).await;
-        outside.batch_execute("DELETE FROM cells WHERE id = 20").await.unwrap();
-        outside.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
-    };
-    let read = "SELECT pause(count(*))::text FROM cells WHERE n = 0";
-    let seen = read_beside_an_outside_row(&fleet, read, remove).await;
-    assert_ne!(seen.as_deref(), Ok("11"), "stands: postgres-outside-row-comes-and-goes");
+    for read in [
+        "SELECT pause(count(*))::text FROM cells WHERE n = 0; -- by values",
+        "SELECT pause(count(*))::text FROM cells x JOIN cells y ON y.id = x.id WHERE x.n = 0",
+    ] {
+        outside.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+        let is_paused = async || {
+            let paused = "SELECT mode FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+            crate::fleet::eventually(async || !fleet.peek(1, paused).await.is_empty()).await;
+        };
+        let remove = async || {
+            outside.batch_execute("DELETE FROM cells WHERE id = 20").await.unwrap();
+            outside.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
+        };
+        let mut seen = std::pin::pin!(read_beside_an_outside_row(&fleet, read, async || ()));
+        // A statement that has met the row need not get as far as its pause.
+        let early = tokio::select! { seen = &mut seen => Some(seen), () = is_paused() => None };
+        remove().await;
+        let seen = match early {
+            Some(seen) => seen,
+            None => seen.await,
+        };
+        assert_eq!(seen.map_err(|it| it.reason()), Err(Some(Reason::Conflict)), "{read}");
+    }
 }
 
 #[tokio::test]
