@@ -8,5 +8,5 @@ Each was expected to fail, and is now a plain test. No passing test changed.
 | `no_table_hides_one_that_is_only_in_its_readers_search_path` | None but the mark |
 | `an_outside_row_that_comes_and_goes_within_one_statement_is_not_counted` | It wants a conflict, where any answer but 11 would do, and also tries a join. It no longer needs the statement to reach its pause, since that now fails first |
 | `test_no_success_is_sent_before_the_commit_without_that_scope` | It wants 500, where any status but 200 would do |
-| `test_no_write_outlives_the_abort_around_it` | It wants the refusal, and has two more cases. The case that still fails is now `test_no_write_of_a_bare_driver_outlives_the_block_around_it` |
+| `test_no_write_outlives_the_abort_around_it` | It wants the refusal, and has three more cases. The case that still fails is now `test_no_write_of_a_bare_driver_outlives_the_block_around_it` |
 | `test_a_task_answers_for_the_threads_that_have_made_its_calls` | It wants the veto, also with anyio's threads, and that an awaited task commits |

@@ -8,7 +8,7 @@ Found by an independent check, with [the cases that are left](unwatched-python-w
 | the write | cause | fix |
 | --- | --- | --- |
 | By bare psycopg2 | Its types are written in C, and were not wrapped | From the import of `amalgam` on, `connect` makes subclasses |
-| In a function, by psycopg2, or by asyncpg on the proxy | Only the statement's words were judged | A read-only block around the statement, as with psycopg 3 |
+| In a function, by psycopg2 or asyncpg | Only the statement's words were judged | A read-only block around the statement, as with psycopg 3 |
 | Beside a `def` dependency of FastAPI that owns the transaction | The dependency runs in a copy of the request's context | The request borrows its scope |
 | In a greenlet of `gevent.spawn` | It begins with an empty context | It is handed the scope as it starts |
 

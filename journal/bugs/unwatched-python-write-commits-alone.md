@@ -12,7 +12,7 @@ Found by an independent check. It is what [the refusal of unjoined writes](../un
 | --- | --- |
 | By a bare driver, in a `with` block that no retry repeats | The manual of 0.4.0 allows it, and forbids it only within `transact`. A program that means it, as for a log of attempts, runs the same code as one that has forgotten to join. To refuse the one would stop the other |
 | By a bare driver that is not psycopg or asyncpg, or that does not go through the proxy | The package cannot wrap every way to change something |
-| In a function that is called by another driver, by asyncpg past the proxy, or through a cursor or a stream | Only the statement's words are judged. For asyncpg past the proxy, a fix is left to try |
+| In a function that is called by another driver, or through a cursor or a stream | Only the statement's words are judged |
 | On a connection of psycopg2 from before the import of `amalgam`, or in its large objects | Those objects are written in C, and cannot change their class |
 | By another process, or by a worker that was running before the transaction | Nothing says for whom they work |
 

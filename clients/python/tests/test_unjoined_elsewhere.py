@@ -13,7 +13,8 @@ import psycopg2  # type: ignore[import-untyped]
 import psycopg2.extras  # type: ignore[import-untyped]
 import pytest
 from fastapi import Depends, FastAPI, Request
-from sqlalchemy import create_engine, text
+from sqlalchemy import NullPool, create_engine, text
+from sqlalchemy.ext.asyncio import create_async_engine
 from test_unjoined import BUMP, READ, refused, shop
 
 import amalgam
@@ -232,6 +233,17 @@ def function_by_asyncpg(shop, host):
     host.transact(lambda _: asyncio.run(write()))
 
 
+def function_by_sqlalchemy_on_asyncpg(shop, host):
+    async def write():
+        engine = create_async_engine(shop.url.replace("psycopg", "asyncpg"), poolclass=NullPool)
+        async with engine.begin() as connection:
+            assert await connection.scalar(text(READ)) == 0
+            await connection.execute(text("SELECT bump()"))
+
+    with host.transaction():
+        asyncio.run(write())
+
+
 def in_a_greenlet(shop, host):
     with host.transaction():
         gevent.spawn(write_by_sqlalchemy, shop).join()
@@ -243,6 +255,7 @@ def in_a_greenlet(shop, host):
         bare_psycopg2,
         function_by_psycopg2,
         function_by_asyncpg,
+        function_by_sqlalchemy_on_asyncpg,
         beside_a_blocking_dependency,
         in_a_greenlet,
     ],

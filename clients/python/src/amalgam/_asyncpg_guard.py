@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from importlib import import_module
 from typing import Any
 
-from ._guard import LOGIN_OPTION, READ_ONLY, SAVEPOINT
+from ._guard import LOGIN_OPTION, READ_ONLY, SAVEPOINT, is_barred
 from ._scope import Scope, current
 from ._statements import has_control, is_inert, only_reads
 
@@ -20,7 +20,8 @@ _Stale: Any = import_module("asyncpg").InvalidCachedStatementError
 def _is_barred(connection: Any, scope: Scope) -> bool:
     if connection.is_closed() or LOGIN_OPTION in str(connection._params.server_settings).lower():
         return False
-    return scope.is_repeated and bool(getattr(connection.get_settings(), "amalgam.proxy", None))
+    is_proxy = bool(getattr(connection.get_settings(), "amalgam.proxy", None))
+    return is_barred(connection, scope, is_proxy)
 
 
 async def _by_its_words(_connection: Any, scope: Scope, text: str, run: _Run) -> Any:
