@@ -15,7 +15,7 @@ A log's first run counts its ids from 1, and only later runs begin at a random n
 An added host's first run begins at a random number too.
 
 ## What it costs
-Its first ids are longer. A cluster's first hosts still count from 1, so a copy from before their very first start repeats those ids.
+Its first ids are longer. A cluster's first hosts [needed the same](first-run-repeats-ids.md).
 
 ## Tests
 `a_host_that_is_added_again_after_a_restore_repeats_no_id`.

@@ -7,6 +7,9 @@
 //!
 //! A snapshot with memory carries both. So the [generation](crate::generation) is kept in the marker's file,
 //! and a machine whose generation has changed counts as another.
+//!
+//! An unused log may be a copy that was put back after a run. So `init` leaves [`NEVER_STARTED`] in the marker's
+//! place, and the first turn writes over it. Only a run that finds it counts its transactions from 1.
 
 use std::{
     env,
@@ -36,7 +39,11 @@ use crate::{
     clock,
     durably::{self, SECRET},
     generation::Generation,
+    setup::Layout,
 };
+
+/// It is shorter than any marker.
+const NEVER_STARTED: &[u8] = b"never started\n";
 
 /// The extension of a link to the host's config, by which [`sweep`] tells that the host is gone.
 const OWNER: &str = "owner";
@@ -80,14 +87,17 @@ impl Machine {
             tracing::warn!("this machine has been set back or cloned, and counts as a replacement");
             remove_durably(&file).and_then(|()| remove(&path))?;
         }
-        let marker = open(&path, config).inspect_err(|error| {
+        let marker = open(&path, &config.path).inspect_err(|error| {
             tracing::warn!("there is no marker, so each restart counts as a reboot: {error:#}");
             // One that stays would prove a backup from before this run.
             _ = remove(&path);
         });
         let is_replacement = fs::read_to_string(&file).ok().as_ref() != Some(&name);
-        let found = marker.as_ref().ok().and_then(|_| decode(&fs::read(&path).ok()?));
-        host.recall(found.as_ref(), is_replacement)
+        let found = marker.as_ref().ok().and_then(|_| fs::read(&path).ok()).unwrap_or_default();
+        if !found.starts_with(NEVER_STARTED) {
+            host.note_possible_earlier_run();
+        }
+        host.recall(decode(&found).as_ref(), is_replacement)
             .with_context(|| format!("the marker is {}", path.display()))?;
         Ok(Self {
             marker: marker.ok(),
@@ -159,6 +169,12 @@ pub fn marker_path(authority: &Path, host: HostId, log: &Path) -> Result<PathBuf
     Ok(directory.join(format!("marker-{cluster:016x}-{host}-{place:08x}")))
 }
 
+/// For a host of a cluster that has just been made. Without this its first ids are merely longer.
+pub(crate) fn note_never_started(layout: &Layout, host: HostId) -> Result<()> {
+    let path = marker_path(&layout.authority(), host, &layout.log(host))?;
+    Ok(open(&path, &layout.config(host))?.write_all_at(NEVER_STARTED, 0)?)
+}
+
 /// Deletes the markers of hosts whose directories are gone, such as those of clusters for tests.
 pub fn sweep() {
     let Ok(directory) = private_directory(&usual_directory()) else { return };
@@ -220,12 +236,12 @@ fn private_directory(usual: &Path) -> Result<PathBuf> {
     Ok(directory)
 }
 
-fn open(path: &Path, config: &HostConfig) -> Result<File> {
+fn open(path: &Path, config: &Path) -> Result<File> {
     let directory = private_directory(&usual_directory())?;
     ensure!(path.starts_with(directory), "its directory has changed meanwhile");
     let owner = path.with_extension(OWNER);
     remove(&owner)?;
-    symlink(std::path::absolute(&config.path)?, owner)?;
+    symlink(std::path::absolute(config)?, owner)?;
     let file = File::options().write(true).create(true).truncate(false).mode(SECRET).open(path)?;
     // A tmpfs that fills up later must not stop the daemon.
     nix::fcntl::posix_fallocate(&file, 0, 4096)?;

@@ -16,7 +16,6 @@ pub struct Placement {
     seals: Arc<[Seal]>,
     is_unsettled: bool,
     changes: u64,
-    founders: HostId,
     protocol: u32,
     log_format: u32,
     machines_are_never_rolled_back: bool,
@@ -86,7 +85,6 @@ impl Placement {
             seals: Arc::default(),
             is_unsettled: false,
             changes: 0,
-            founders: HostId::MAX,
             protocol: amalgam_wire::PEER_VERSION,
             log_format: amalgam_log::FORMAT,
             machines_are_never_rolled_back: false,
@@ -188,16 +186,6 @@ impl Placement {
     /// The same, as the outcome of so many decrees.
     pub fn with_changes(self, changes: u64) -> Self {
         Self { changes, ..self }
-    }
-
-    /// The same, for a cluster that began with so many hosts.
-    pub fn with_founders(self, founders: HostId) -> Self {
-        Self { founders, ..self }
-    }
-
-    /// Whether this host came later.
-    pub fn was_added(&self, host: HostId) -> bool {
-        host >= self.founders
     }
 
     /// That number.

@@ -1,8 +1,12 @@
 //! A whole cluster is restored from copies of its hosts' directories.
 
-use std::{fs, time::Instant};
+use std::{fs, path::Path, process::Command, time::Instant};
 
-use amalgam_lab::faults::Fault;
+use amalgam_daemon::{
+    machine::lose_marker,
+    setup::{Choices, Layout},
+};
+use amalgam_lab::{cluster::init_trial, faults::Fault};
 use anyhow::ensure;
 
 use crate::{
@@ -118,11 +122,26 @@ fn a_host_that_is_added_again_after_a_restore_repeats_no_id() {
     assert_ne!(first_id_of_a_new_host(other), earlier);
 }
 
-// Known issue: journal/bugs/first-run-repeats-ids.md
 #[test]
-#[should_panic(expected = "stands: first-run-repeats-ids")]
 fn a_cluster_that_is_restored_to_before_its_first_start_repeats_no_id() {
-    // Its logs are as empty as those of any new cluster.
-    let [one, other] = [(); 2].map(|()| Fixture::plain(1).deposit(0, &[0]));
-    assert!(one != other, "stands: first-run-repeats-ids");
+    let directory = tempfile::tempdir().unwrap();
+    let (layout, backup) = (Layout(directory.path().join("c")), directory.path().join("backup"));
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    init_trial(&layout, 1, None, Choices::default()).unwrap();
+    copy(&layout.0, &backup);
+    let first_ids = [(); 3].map(|()| {
+        let cluster = Fixture::around(start(&layout.0, 0));
+        let (id, marker) = (cluster.deposit(0, &[0]), cluster.marker(0).unwrap());
+        drop(cluster);
+        lose_marker(&marker).unwrap();
+        fs::remove_dir_all(&layout.0).unwrap();
+        copy(&backup, &layout.0);
+        id.sequence
+    });
+    // Each deposit is among the first few transactions of its run.
+    let [first, second, third] = first_ids;
+    assert!(first < 1000, "a new cluster counts from 1");
+    assert!(second.min(third) > 1000 && second.abs_diff(third) > 1000, "{first_ids:?}");
 }

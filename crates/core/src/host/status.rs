@@ -191,6 +191,11 @@ impl Host {
         self.inspector.note_process(session, amalgam_wire::inspect::Process { pid, uid });
     }
 
+    /// Says that the log, however unused, may be a copy that was put back. The first ids then begin at a random number.
+    pub fn note_possible_earlier_run(&mut self) {
+        self.txns.note_possible_earlier_run();
+    }
+
     /// Says which VM generation the machine shows. The caller must stop this run once that changes.
     pub fn note_vm_generation(&mut self, generation: Option<u64>) {
         self.cx.replicas.note_vm_generation(generation.is_some());

@@ -36,6 +36,8 @@ pub(crate) struct Table {
     /// The last id that was given out. Its term is the last in which this host opened, or 0.
     last: Stamp,
     last_age: u64,
+    /// An unused log does not show that this is the host's first run.
+    pub(super) may_have_run: bool,
 }
 
 impl Table {

@@ -176,7 +176,6 @@ impl Cluster {
             .with_machines_are_never_rolled_back(self.machines_are_never_rolled_back())
             .with_descent(self.descent)
             .with_changes(self.changes())
-            .with_founders(self.founders.len() as u32)
             .with_services(self.services())
             .with_proposed_standbys(self.proposed_standbys())
     }

@@ -157,6 +157,7 @@ pub fn init_counting(
     } else {
         draft::make(directory, fill)
     }?;
+    _ = cluster.present().try_for_each(|host| crate::machine::note_never_started(layout, host));
     Ok(cluster)
 }
 

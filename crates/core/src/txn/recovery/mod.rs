@@ -22,13 +22,16 @@ use crate::{
 };
 
 impl Manager {
+    /// An earlier run may have given ids out, even if the log shows none.
+    pub fn note_possible_earlier_run(&mut self) {
+        self.table.may_have_run = true;
+    }
+
     /// This host leads its group in a new term. That is news, which stops all that rests on its earlier terms.
     pub fn handle_opened(&mut self, cx: &mut TxnContext, term: u64) {
         let is_first = !self.table.has_opened();
-        // A cluster that is restored to before a host was added gives that host's number out again.
-        let may_have_run = !is_first
-            || cx.log.ledger().watermarks().own().is_some()
-            || cx.config.placement.was_added(cx.config.host);
+        let may_have_run =
+            !is_first || self.table.may_have_run || cx.log.ledger().watermarks().own().is_some();
         self.table.open(term, may_have_run.then(|| cx.log.run()));
         self.shared.last_stamp.term = term;
         cx.open_news(term);
