@@ -8,7 +8,7 @@ S4.
 Found while S4, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
-A host has missed the removal or replacement of two of its three guardians, or three members of another group, and whoever has all those keys keeps its true peers from it [for a second](removed-keys-need-only-answer-first.md), or has the keys of all its guardians. Until one does, that host can be stopped, lose its own replicas, or give its services wrong answers.
+A host has missed the removal or replacement of two of its three guardians, or three members of another group, and whoever has all those keys keeps its true peers from it [for a second](removed-keys-need-only-answer-first.md). That means [all of them](keys-of-all-guardians-need-only-answer-first.md), or in a fleet of over 48 those that it asks. Until it meets one, that host can be stopped, lose its own replicas, or give its services wrong answers.
 
 `remove` and `replace` name the hosts that have not heard. Copy `cluster.changes` to them before they start.
 One key does the same where several hosts of one group have all missed a `replace`, or were restored to before a removal.

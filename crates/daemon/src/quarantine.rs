@@ -9,7 +9,8 @@
 //! as well, for the commands that mend a group which has no majority.
 //!
 //! A thief with several removed keys may be such a majority, and need only answer first. So a host that
-//! believes none of its guardians, as after a start, gives its whole group a second to answer.
+//! believes none of its guardians, as after a start, gives its whole group and its [`outsiders`] a second to
+//! answer. An outsider that cannot be dialled is not waited for.
 
 use std::{
     cmp::Reverse,
@@ -30,8 +31,11 @@ const HELD_BYTES_MAX: usize = 4 << 20;
 /// One look at the maps does for the links of this long afterwards, so a crowd of them costs little.
 const RECENT: Duration = Duration::from_secs(1);
 
-/// How long it waits for the rest of its own group, once it has only a majority.
+/// How long it waits for the rest, once it has only a majority.
 const WAIT_FOR_ALL: Duration = Duration::from_secs(1);
+
+/// A host of a wide fleet asks only so many outsiders at once, since all may be starting together.
+const OUTSIDERS_IN_A_WIDE_FLEET: usize = 8;
 
 /// The wait before it asks again, and more widely. It doubles twice.
 const RETRY: Duration = Duration::from_millis(200);
@@ -66,8 +70,10 @@ struct Round {
     /// How many those were when it last looked for a majority among them.
     counted: usize,
     has_majority: bool,
-    /// Until then only its whole group will do.
+    /// Until then it takes its whole group, and the outsiders.
     wants_all_until: Option<Time>,
+    /// Those that it has not failed to reach. None unless it has been alone in this round.
+    outsiders: Option<BTreeSet<HostId>>,
     retry: Duration,
     retry_at: Time,
     retries: u32,
@@ -115,10 +121,14 @@ impl Quarantine {
                 self.is_current_until.is_none() && relays::is_wide(cluster.hosts.len() as u32);
             let retry = if is_wide_start { RETRY_AT_A_WIDE_START } else { RETRY };
             let own = replicas.roster(self.host).map(|it| it.members).unwrap_or_default();
-            let round = self.round.get_or_insert_with(|| {
-                let is_alone = !own.iter().any(|it| self.cleared.contains(it));
-                Round::new(self.host, now, retry, is_alone)
-            });
+            let round = self.round.get_or_insert_with(|| Round::new(self.host, now, retry));
+            let is_alone = match own.len() {
+                0 | 1 => self.cleared.is_empty(),
+                _ => !own.iter().any(|it| self.cleared.contains(it)),
+            };
+            if is_alone && round.outsiders.is_none() {
+                round.want_all(now, outsiders(self.host, &own, cluster.present().collect()));
+            }
             let fleet = iter::once_with(|| cluster.present().collect());
             if round.has_heard_enough(now, &own, groups(replicas).chain(fleet)) {
                 self.is_current_until = self.is_current_until.max(Some(round.began_at + RECENT));
@@ -146,7 +156,7 @@ impl Quarantine {
             Input::LinkLost(peer) => {
                 self.cleared.remove(&peer);
                 self.held.remove(&peer);
-                self.round.iter_mut().for_each(|round| _ = round.asked.remove(&peer));
+                self.round.iter_mut().for_each(|round| round.note_link_lost(peer));
                 Some(input)
             }
             _ => Some(input),
@@ -165,18 +175,28 @@ impl Quarantine {
 }
 
 impl Round {
-    fn new(host: HostId, now: Time, retry: Duration, wants_all: bool) -> Self {
+    fn new(host: HostId, now: Time, retry: Duration) -> Self {
         Self {
             began_at: now,
             asked: BTreeSet::new(),
             shown_by: [host].into(),
             counted: 0,
             has_majority: false,
-            wants_all_until: wants_all.then_some(now + WAIT_FOR_ALL),
+            wants_all_until: None,
+            outsiders: None,
             retry,
             retry_at: now,
             retries: 0,
         }
+    }
+
+    fn want_all(&mut self, now: Time, outsiders: BTreeSet<HostId>) {
+        (self.wants_all_until, self.outsiders) = (Some(now + WAIT_FOR_ALL), Some(outsiders));
+    }
+
+    fn note_link_lost(&mut self, peer: HostId) {
+        self.asked.remove(&peer);
+        self.outsiders.iter_mut().for_each(|outsiders| _ = outsiders.remove(&peer));
     }
 
     /// It takes a majority of any of the `groups`.
@@ -192,10 +212,12 @@ impl Round {
         self.has_majority =
             self.has_majority || has_news && groups.any(|it| 2 * shown(&it) > it.len());
         self.wants_all_until.take_if(|it| *it <= now);
-        self.has_majority && (self.wants_all_until.is_none() || shown(own) == own.len())
+        let mut all = own.iter().chain(self.outsiders.iter().flatten());
+        self.has_majority
+            && (self.wants_all_until.is_none() || all.all(|it| self.shown_by.contains(it)))
     }
 
-    /// Its own group at first. Later those that wait too, and each time twice as many other groups.
+    /// Its own group and the outsiders at first. Later those that wait too, and each time twice as many other groups.
     fn ask(
         &mut self,
         now: Time,
@@ -203,7 +225,7 @@ impl Round {
         replicas: &Replicas,
         waiting: &BTreeMap<HostId, Held>,
     ) -> Vec<HostId> {
-        let mut wanted = BTreeSet::new();
+        let mut wanted = self.outsiders.clone().unwrap_or_default();
         let is_due = self.retry_at <= now;
         let own = replicas.roster(host).map(|roster| roster.members).unwrap_or_default();
         // A member that has just linked need not wait for the next try.
@@ -235,6 +257,15 @@ impl Round {
     }
 }
 
+/// Those outside its own group that a host asks when it is alone: all, or in a wide fleet a few that lie far apart.
+fn outsiders(host: HostId, own: &[HostId], mut fleet: Vec<HostId>) -> BTreeSet<HostId> {
+    let is_wide = relays::is_wide(fleet.len() as u32);
+    fleet.retain(|it| *it != host && !own.contains(it));
+    fleet.sort_by_key(|it| it.wrapping_sub(host));
+    let step = if is_wide { fleet.len().div_ceil(OUTSIDERS_IN_A_WIDE_FLEET) } else { 1 };
+    fleet.into_iter().step_by(step.max(1)).collect()
+}
+
 /// The members of each, as far as this host knows.
 fn groups(replicas: &Replicas) -> impl Iterator<Item = Vec<HostId>> {
     (0..).map_while(|group| replicas.roster(group)).map(|roster| roster.members)
@@ -244,7 +275,10 @@ fn groups(replicas: &Replicas) -> impl Iterator<Item = Vec<HostId>> {
 fn a_host_that_has_just_started_believes_a_mere_majority_only_after_a_second() {
     let (own, start) = (vec![0, 1, 2, 3], Time(0));
     let believes = |has_just_started, shown_by: &[HostId], waited| {
-        let mut round = Round::new(0, start, RETRY, has_just_started);
+        let mut round = Round::new(0, start, RETRY);
+        if has_just_started {
+            round.want_all(start, BTreeSet::new());
+        }
         round.shown_by.extend(shown_by);
         [start, start + waited]
             .map(|now| round.has_heard_enough(now, &own, iter::once(own.clone())))
@@ -254,4 +288,29 @@ fn a_host_that_has_just_started_believes_a_mere_majority_only_after_a_second() {
     assert_eq!(believes(true, &[1], WAIT_FOR_ALL), [false, false]);
     assert_eq!(believes(true, &[1, 2, 3], Duration::ZERO), [true, true]);
     assert_eq!(believes(false, &[1, 2], Duration::ZERO), [true, true]);
+}
+
+#[test]
+fn the_keys_of_all_its_guardians_are_not_believed_while_another_host_may_yet_answer() {
+    let (own, start) = (vec![0, 1, 2, 3], Time(0));
+    let believes = |shown_by: &[HostId], unreached: &[HostId], waited| {
+        let mut round = Round::new(0, start, RETRY);
+        round.want_all(start, outsiders(0, &own, (0..6).collect()));
+        round.shown_by.extend(shown_by);
+        unreached.iter().for_each(|&peer| round.note_link_lost(peer));
+        round.has_heard_enough(start + waited, &own, iter::once(own.clone()))
+    };
+    assert!(!believes(&[1, 2, 3], &[], WAIT_FOR_ALL / 2));
+    assert!(!believes(&[1, 2, 3, 4], &[], WAIT_FOR_ALL / 2));
+    assert!(!believes(&[1, 2, 4, 5], &[3], WAIT_FOR_ALL / 2));
+    assert!(believes(&[1, 2, 3, 4, 5], &[], Duration::ZERO));
+    assert!(believes(&[1, 2, 3, 4], &[5], Duration::ZERO));
+    assert!(believes(&[1, 2, 3], &[], WAIT_FOR_ALL));
+}
+
+#[test]
+fn a_host_of_a_wide_fleet_asks_a_few_outsiders_from_all_over() {
+    assert_eq!(outsiders(7, &[6, 7, 8, 9], (0..48).collect()).len(), 44);
+    let asked = outsiders(7, &[6, 7, 8, 9], (0..404).collect());
+    assert_eq!(Vec::from_iter(asked), [10, 60, 110, 160, 210, 260, 310, 360]);
 }
