@@ -45,6 +45,7 @@ With six replicas, hosts 4 and 5 lose power at T, and host 3 dies for good: at T
 ## Restored files
 A second reader pointed out that restored *files* have new inodes and change times, which a start could notice. But those show a copy, and not a loss.
 In A, let the three directories be copied to new disks during the hour, as in a planned move. The files are then as new as in B, no disk lacks anything, and the group must still open.
+That is only a cost in availability, so such copies [are now noticed](restored-files-go-unnoticed.md). Images are not.
 
 ## The argument with a transaction in doubt
 A later reader found a gap in the two histories above. Nothing is in doubt in the harmless one, so a group could abort all new work there and still keep the second promise.

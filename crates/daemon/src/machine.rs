@@ -37,6 +37,7 @@ use crate::{
     HostConfig, certificate,
     chore::Chore,
     clock,
+    disk::identity::{self, Identity},
     durably::{self, SECRET},
     generation::Generation,
     setup::Layout,
@@ -67,6 +68,8 @@ pub(crate) struct Machine {
     is_replacement: bool,
     /// The change of that file that is under way.
     changing: Option<Chore<()>>,
+    /// The log, while its files are copies that some replica has yet to bring up to date.
+    copied_log: Option<PathBuf>,
 }
 
 impl Machine {
@@ -97,6 +100,15 @@ impl Machine {
         if !found.starts_with(NEVER_STARTED) {
             host.note_possible_earlier_run();
         }
+        let identity = identity::read(&config.log).context("cannot look at the log's files")?;
+        match identity {
+            Identity::Unnoted => note_identity(&config.log),
+            Identity::Original => {}
+            Identity::Copy => {
+                tracing::warn!("the log's files have been restored or moved, and may be old");
+                host.note_copied_files();
+            }
+        }
         host.recall(decode(&found).as_ref(), is_replacement)
             .with_context(|| format!("the marker is {}", path.display()))?;
         Ok(Self {
@@ -108,6 +120,7 @@ impl Machine {
             name,
             is_replacement,
             changing: None,
+            copied_log: (identity == Identity::Copy).then(|| config.log.clone()),
         })
     }
 
@@ -131,6 +144,16 @@ impl Machine {
                 (self.file.clone(), (!self.is_replacement).then(|| self.name.clone()));
             self.changing = Some(Chore::start(now, move || change_file(&file, name))?);
         }
+        let may_note = |_: &mut PathBuf| {
+            self.changing.is_none() && !self.is_replacement && replicas.are_all_up_to_date()
+        };
+        if let Some(log) = self.copied_log.take_if(may_note) {
+            let note = move || {
+                note_identity(&log);
+                Ok(())
+            };
+            self.changing = Some(Chore::start(now, note)?);
+        }
         Ok(self.changing.is_none() || !replicas.is_replacement())
     }
 
@@ -147,6 +170,11 @@ impl Machine {
     pub fn wake_at(&self, now: Time) -> Option<Time> {
         self.changing.as_ref().map(|it| it.look_at(now))
     }
+}
+
+/// A full disk must not keep the host down. The next start tries again.
+fn note_identity(log: &Path) {
+    _ = identity::note(log).inspect_err(|error| tracing::warn!("{error:#}"));
 }
 
 fn change_file(file: &Path, name: Option<String>) -> Result<()> {
@@ -316,6 +344,7 @@ mod tests {
             name: "dock".into(),
             is_replacement: false,
             changing: None,
+            copied_log: None,
         };
         assert!(!machine.store(Time(0), host.replicas()).unwrap());
         while !machine.store(Time(0), host.replicas()).unwrap() {

@@ -105,9 +105,7 @@ fn two_old_disks_wait_for_the_host_that_has_the_commit() {
     assert_eq!(cluster.balance(0), 1);
 }
 
-// Known issue: journal/bugs/restored-files-go-unnoticed.md
 #[test]
-#[should_panic(expected = "stands: restored-files-go-unnoticed")]
 fn three_logs_whose_files_were_restored_do_not_open_without_the_commit() {
     let cluster = Fixture::plain(4);
     let backups = snapshot(&cluster, &[0, 1, 2]);
@@ -116,8 +114,35 @@ fn three_logs_whose_files_were_restored_do_not_open_without_the_commit() {
     assert_eq!(cluster.balance(0), 1);
     cluster.heal(cluster.apply(Fault::Rollback(backups), &[0, 1, 2]).unwrap()).unwrap();
     cluster.heal(laggard).unwrap();
-    let opens = cluster.wait_ready(LIMIT).is_ok();
-    assert!(!opens || cluster.balance(0) == 1, "stands: restored-files-go-unnoticed");
+    (0..4).for_each(|host| wait_until_it_says(&cluster, host, "it waits for an operator"));
+    // A start that has not passed the gate does not make its files the originals.
+    cluster.heal(cluster.apply(Fault::Kill, &[0, 1, 2]).unwrap()).unwrap();
+    (0..4).for_each(|host| wait_until_it_says(&cluster, host, "it waits for an operator"));
+    assert!(cluster.try_deposit(0, &[0]).is_err());
+}
+
+#[test]
+fn a_majority_of_logs_that_were_moved_opens_on_the_operators_word_and_only_needs_it_once() {
+    for (count, moved) in [(4, &[0, 1, 2][..]), (6, &[0, 1, 2, 3])] {
+        let hosts = Hosts::New { count, replicas: Some(count) };
+        let cluster = Fixture::start(count, |spec| Spec { hosts, rigged: true, ..spec });
+        cluster.deposit(0, &[0]);
+        wait_until_caught_up(&cluster);
+        let (all, identity) = (cluster.hosts(), |it| cluster.layout().log(it).join("identity"));
+        let noted = |&host: &HostId| fs::read(identity(host)).unwrap();
+        let before = Vec::from_iter(moved.iter().map(noted));
+        let off = cluster.apply(Fault::PowerLoss, &all).unwrap();
+        let copies = cluster.snapshot(moved, Instant::now()).unwrap();
+        cluster.heal(cluster.apply(Fault::Rollback(copies), moved).unwrap()).unwrap();
+        cluster.heal(off).unwrap();
+        wait_until_it_says(&cluster, 0, "were restored or moved");
+        fleet(cluster.directory(), "vouch --no-disk-was-restored --on 1");
+        assert_eq!(cluster.balance(0), 1);
+        let are_noted = || moved.iter().map(noted).zip(&before).all(|(now, before)| now != *before);
+        eventually(|| are_noted().then_some(()).context("the copies are not yet the originals"));
+        cluster.during(Fault::PowerLoss, &all, || ());
+        assert_eq!(cluster.balance(0), 1);
+    }
 }
 
 #[test]

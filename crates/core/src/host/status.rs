@@ -196,6 +196,11 @@ impl Host {
         self.txns.note_possible_earlier_run();
     }
 
+    /// Says that the log's files are copies of those that the last run used.
+    pub fn note_copied_files(&mut self) {
+        self.cx.replicas.note_copied_files();
+    }
+
     /// Says which VM generation the machine shows. The caller must stop this run once that changes.
     pub fn note_vm_generation(&mut self, generation: Option<u64>) {
         self.cx.replicas.note_vm_generation(generation.is_some());

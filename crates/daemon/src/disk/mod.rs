@@ -3,6 +3,7 @@
 //! guardian's records are read.
 
 mod files;
+pub(crate) mod identity;
 pub(crate) mod name;
 mod ring;
 pub(crate) mod room;

@@ -156,6 +156,18 @@ impl Replicas {
         self.groups.iter().any(|group| group.awaits_operator(&self.shared.directory))
     }
 
+    /// Says that the log's files are copies of those that the last run used. Each start must say so again, until
+    /// [`Self::are_all_up_to_date`].
+    pub fn note_copied_files(&mut self) {
+        self.shared.directory.has_copied_files = true;
+    }
+
+    /// Whether the disk holds all that this host's replicas have ever acknowledged.
+    pub fn are_all_up_to_date(&self) -> bool {
+        let mut members = self.groups.iter().filter(|it| !it.is_learner() && !it.is_halted());
+        members.all(|it| it.mark(&self.shared.disk).is_some())
+    }
+
     /// Says whether the machine shows a VM generation. If so, the caller must stop this run once that changes.
     pub fn note_vm_generation(&mut self, is_shown: bool) {
         self.shared.directory.shows_vm_generation = is_shown;

@@ -60,6 +60,10 @@ impl Evidence {
         self.said[seat].shows_vm_generation()
     }
 
+    pub(super) fn has_copied_files(&self, seat: Seat) -> bool {
+        self.said[seat].has_copied_files()
+    }
+
     /// The seat that still says that the group is new.
     pub fn founder(&self) -> Option<Seat> {
         self.said.iter().position(Holding::founding)

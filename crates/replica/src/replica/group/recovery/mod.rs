@@ -15,6 +15,7 @@
 //! together with a replica that has answered since. That one's messages carry the new incarnation, which makes
 //! their receiver discard what the old one said.
 
+mod copies;
 mod evidence;
 mod rollbacks;
 mod stall;
@@ -168,6 +169,7 @@ impl Group {
             last: self.node.last(),
             may_be_old: (self.is_recovering() && !self.run.is_up_to_date).then_some(true),
             shows_vm_generation: turn.directory.shows_vm_generation.then_some(true),
+            has_copied_files: self.counts_as_copy(turn.directory).then_some(true),
             whereabouts: self.run.whereabouts(turn),
             your_machine: self.machine_in(to),
             your_origin: Some(self.origin_in(to)).filter(|&origin| origin != 0),
@@ -311,7 +313,8 @@ impl Group {
         !directory.disks_are_never_restored
             && (recovery.tally.fork == Fork::Undecided
                 || self.rests_on_one_disk(recovery)
-                || self.is_majority_behind(recovery))
+                || self.is_majority_behind(recovery)
+                || self.rests_on_copies(recovery, directory))
     }
 
     /// Whether a commit may be in only one of the logs that it knows of, and that log be old.
