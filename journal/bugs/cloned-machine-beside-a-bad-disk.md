@@ -50,19 +50,18 @@ That argument shows only that the first two promises conflict here. Everywhere e
 | case | why it is safe |
 | --- | --- |
 | The fleet has the word on rollbacks | Nobody who says that it is up to date is wrong |
-| Each replica that says so also shows a VM generation | It would have stopped. A new field in `Holding` says so. An earlier release sends none, and so counts as showing none |
 | The operator vouches | The statement now names rollbacks and clones too |
 | `disks_are_never_restored` is set, and the disk is not lost | The asker has forgotten nothing |
 | It is a newcomer that has run ever since it was a learner | The same |
 | Nothing was committed since a reopening | There is nothing to forget. One sound survivor is enough to show that |
 
-The asker's own generation counts for nothing, since the doubt is about the others. Three replicas hear all anyway, and five commit on four disks.
+Three replicas hear all anyway, and five commit on four disks.
 
 A first trial only let `needs_count` hold for four. That also made the guardians of an added host wait before they believed its founder, which the rule does not need.
 
 ## What it costs
 [A host of four that reboots beside a dead one now waits](reboot-beside-a-dead-host-of-four.md), against the second promise. The main path is unchanged.
-[A clone that boots on a hypervisor with generations](booted-clone-with-a-generation.md) is still not covered.
+At first machines that show a VM generation were spared that, [which was not safe](booted-clone-with-a-generation.md).
 
 ## Tests
 `a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` was expected to fail, and passes. `four_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk` tries every pair of seats.

@@ -36,7 +36,7 @@ fn time_to_decide(
     fsync_delay: Option<Duration>,
 ) -> Duration {
     let cluster = Fixture::start(8, |spec| {
-        let spec = showing_generations(spec);
+        let spec = with_the_word(spec);
         Spec { rigged: fsync_delay.is_some(), ..spec }.service("files", ["freight", "files"])
     });
     let file = Cluster::load(&cluster.layout().cluster_file()).unwrap();

@@ -22,7 +22,7 @@ use amalgam_wire::{
     local::{Begin, Call, Cancel, Commit, Notice},
 };
 use anyhow::{Result, bail, ensure};
-use tempfile::{NamedTempFile, TempDir};
+use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_amalgam");
 
@@ -38,14 +38,9 @@ pub fn vmclock_page(count: u64) -> [u8; 112] {
     page
 }
 
-/// Every machine shows a VM generation, so two replicas of four can vouch for a third.
-pub fn showing_generations(mut spec: Spec) -> Spec {
-    // All tests share the file, so it is replaced in one step.
-    let directory = Path::new(env!("CARGO_TARGET_TMPDIR"));
-    let (draft, device) = (NamedTempFile::new_in(directory).unwrap(), directory.join("vmclock"));
-    std::fs::write(&draft, vmclock_page(1)).unwrap();
-    draft.persist(&device).unwrap();
-    spec.assignments.push(format!("vmclock={}", device.display()).parse().unwrap());
+/// With the word on rollbacks, two replicas of four can vouch for a third.
+pub fn with_the_word(mut spec: Spec) -> Spec {
+    spec.assignments.push("machines_are_never_rolled_back=true".parse().unwrap());
     spec
 }
 

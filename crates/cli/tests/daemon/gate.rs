@@ -300,7 +300,7 @@ fn a_machine_that_goes_back_unawares_vouches_for_no_empty_disk() {
 }
 
 #[test]
-fn a_reboot_beside_a_dead_host_waits_for_the_operator_unless_the_others_show_generations() {
+fn a_reboot_beside_a_dead_host_waits_for_the_operator_even_if_the_others_show_generations() {
     for shows_generations in [false, true] {
         let cluster = Fixture::rigged(4);
         for host in [1, 2].into_iter().filter(|_| shows_generations) {
@@ -310,10 +310,8 @@ fn a_reboot_beside_a_dead_host_waits_for_the_operator_unless_the_others_show_gen
         wait_until_caught_up(&cluster);
         let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
         cluster.heal(cluster.apply(Fault::PowerLoss, &[0]).unwrap()).unwrap();
-        if !shows_generations {
-            wait_until_it_says(&cluster, 0, "waits for host 3, since its own copy may be old");
-            fleet(cluster.directory(), "vouch --no-disk-was-restored");
-        }
+        wait_until_it_says(&cluster, 0, "waits for host 3, since its own copy may be old");
+        fleet(cluster.directory(), "vouch --no-disk-was-restored");
         assert_eq!(cluster.balance(0), 1);
     }
 }
@@ -321,7 +319,6 @@ fn a_reboot_beside_a_dead_host_waits_for_the_operator_unless_the_others_show_gen
 #[test]
 fn a_machine_that_goes_back_with_its_marker_to_another_generation_vouches_for_no_empty_disk() {
     let cluster = Fixture::plain(4);
-    // Host 2 would wait anyway unless both that could vouch for it show one.
     for host in [1, 3] {
         cluster.during(Fault::Kill, &[host], || show_generation(&cluster, host, 7));
         wait_until_caught_up(&cluster);

@@ -78,7 +78,7 @@ fn the_last_resort_keeps_the_complete_replica_beside_those_that_are_still_fetchi
 
 #[test]
 fn a_replica_that_votes_while_it_fetches_counts_against_the_last_resort() {
-    let cluster = adjusted_cluster_of(5, showing_generations);
+    let cluster = adjusted_cluster_of(5, with_the_word);
     let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
     let _slow = rebuild_slowly(&cluster, &[3]);
     eventually(|| {

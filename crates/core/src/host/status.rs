@@ -201,9 +201,13 @@ impl Host {
         self.cx.replicas.note_copied_files();
     }
 
+    /// See [`crate::replica::Replicas::trust_vouchers`].
+    pub fn trust_vouchers(&mut self) {
+        self.cx.replicas.trust_vouchers();
+    }
+
     /// Says which VM generation the machine shows. The caller must stop this run once that changes.
     pub fn note_vm_generation(&mut self, generation: Option<u64>) {
-        self.cx.replicas.note_vm_generation(generation.is_some());
         self.inspector.vm_generation = generation;
     }
 

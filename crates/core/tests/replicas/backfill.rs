@@ -39,7 +39,7 @@ impl World {
 fn a_guardian_that_lags_or_is_empty_helps_to_decide_before_it_has_any_record() {
     for is_wiped in [false, true] {
         let mut world = open(0, 4);
-        world.show_generations();
+        world.trust_vouchers();
         world.kill(world.runs[3]);
         (1..RECORDS).for_each(|_| _ = world.force(1));
         let txn = world.start_force(1);
@@ -64,7 +64,7 @@ fn a_guardian_that_lags_or_is_empty_helps_to_decide_before_it_has_any_record() {
 #[test]
 fn an_empty_ward_helps_to_decide_at_once_but_opens_only_when_it_has_its_records() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     (0..RECORDS).for_each(|_| _ = world.force(1));
     world.cut_off(0);
     let txn = world.start_force(0);
@@ -110,7 +110,7 @@ fn a_replica_that_takes_a_later_ledger_keeps_the_records_that_it_was_counted_for
 #[test]
 fn a_record_that_was_never_committed_does_not_pass_for_the_one_that_took_its_name() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     world.weather.cuts.extend([(0, 1), (0, 2)]);
     world.start_force(10);
     world.pass(ms(10));
@@ -131,7 +131,7 @@ fn a_record_that_was_never_committed_does_not_pass_for_the_one_that_took_its_nam
 #[test]
 fn a_record_that_was_never_committed_is_no_spare_for_the_one_that_took_its_name() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     world.weather.cuts.extend([(0, 1), (0, 2)]);
     world.start_force(10);
     world.pass(ms(10));

@@ -32,7 +32,7 @@ impl World {
 #[test]
 fn a_group_goes_on_with_one_replica_dead_and_another_just_restarted() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     let txn = world.start_force(1);
     world.finish_force();
     world.kill(world.runs[0]);
@@ -56,7 +56,7 @@ fn a_fleet_that_lost_power_comes_back_with_any_number_of_replicas() {
 #[test]
 fn an_old_disk_waits_for_the_one_replica_that_knows_better() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     let backup = world.process(0).storage.clone();
     world.cut_off(3);
     world.force(100);
@@ -106,7 +106,7 @@ fn an_old_copy_that_wakes_up_is_not_confirmed_and_stops() {
 fn a_forgotten_acknowledgement_does_not_count_whether_it_came_early_or_comes_late() {
     for is_late in [false, true] {
         let mut world = open(0, 4);
-        world.show_generations();
+        world.trust_vouchers();
         let backup = world.process(1).storage.clone();
         world.weather.cuts.extend([(0, 2), (0, 3)]);
         if is_late {
@@ -134,7 +134,7 @@ fn a_forgotten_acknowledgement_does_not_count_whether_it_came_early_or_comes_lat
 #[test]
 fn a_forgotten_vote_does_not_count() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     let backup = world.process(1).storage.clone();
     world.weather.withholds =
         Some(|_, to, body| to > 1 && matches!(body, Body::Canvass(Canvass { trial: false, .. })));
@@ -155,7 +155,7 @@ fn a_forgotten_vote_does_not_count() {
 #[test]
 fn a_replica_that_restarted_has_no_vote_until_the_next_term() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     world.kill(world.runs[0]);
     world.kill(world.runs[1]);
     world.weather.withholds = Some(|from, to, body| {
@@ -272,7 +272,7 @@ fn an_answer_from_the_gate_is_void_once_another_replica_has_restarted() {
 }
 
 fn meet_three_bad_disks(mut world: World, answer_is_late: bool) {
-    world.show_generations();
+    world.trust_vouchers();
     let backups = commit_without_host_3(&mut world);
     if answer_is_late {
         world.weather.withholds =
@@ -318,7 +318,7 @@ fn a_fleet_that_lost_power_opens_within_two_seconds_although_one_host_stays_down
 #[test]
 fn an_empty_disk_is_rebuilt_at_once_from_two_replicas_that_have_passed() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     world.force(5);
     (0..2).for_each(|host| world.kill(world.runs[host]));
     world.start_from(0, MemoryStorage::new());
@@ -415,7 +415,7 @@ fn an_old_copy_does_not_pass_the_gate_again_once_its_successor_has_led() {
 
 fn assert_old_copy_stops_once_its_successor_has_led(seed: u64) {
     let mut world = World::with_setting(seed, Placement::ring(4, 4), true);
-    world.show_generations();
+    world.trust_vouchers();
     world.pass(ms(500));
     world.force(5);
     world.haunt(0, 1);

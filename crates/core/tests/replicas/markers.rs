@@ -39,7 +39,7 @@ fn beside_a_dead_host_all_other_daemons_may_restart_at_once() {
 fn one_machine_may_reboot_or_lose_its_log_meanwhile() {
     for loses_log in [false, true] {
         let mut world = open(0, 4);
-        world.show_generations();
+        world.trust_vouchers();
         world.force(100);
         world.kill(world.runs[3]);
         world.kill(world.runs[0]);
@@ -120,7 +120,7 @@ fn so_they_do_after_starts_on_empty_disks() {
 #[test]
 fn and_if_they_are_longer_than_the_logs_that_were_rebuilt_since() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     for _ in 0..100 {
         world.restart_daemon(0);
         world.reopen().unwrap();
@@ -225,8 +225,6 @@ fn four_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk(
     for (seed, (reverted, bad)) in (0..).zip(pairs.filter(|(reverted, bad)| reverted != bad)) {
         for is_empty in [false, true] {
             let mut world = open(seed, 4);
-            // Only the reverted machine's own generation would have told anything.
-            (0..4).filter(|&it| it != reverted).for_each(|host| world.show_generation(host));
             revert_beside_a_bad_disk(&mut world, reverted, bad, is_empty);
             let holder = 3 - reverted - bad;
             world.assert_waits(bad, &[&format!("waits for host {holder}"), "rolled back"]);
@@ -272,11 +270,10 @@ fn a_start_beside_a_dead_host_says_why_it_waits_and_goes_on_with_the_operators_w
 }
 
 #[test]
-fn it_does_not_wait_with_the_word_on_rollbacks_or_if_both_others_show_a_generation() {
-    for (has_word, is_empty) in [(false, false), (false, true), (true, false), (true, true)] {
-        let placement = Placement::ring(4, 4).with_machines_are_never_rolled_back(has_word);
+fn it_does_not_wait_with_the_word_on_rollbacks() {
+    for is_empty in [false, true] {
+        let placement = Placement::ring(4, 4).with_machines_are_never_rolled_back(true);
         let mut world = World::placed(0, placement);
-        (1..3).filter(|_| !has_word).for_each(|host| world.show_generation(host));
         start_beside_a_dead_host(&mut world, is_empty);
         assert!(world.reopen().unwrap() < ms(300));
         world.start(3);

@@ -43,7 +43,7 @@ impl World {
 fn what_a_guardian_reads_before_it_helps_to_decide_does_not_grow_with_its_log() {
     for segments in [50, 250] {
         let mut world = with_archive(segments);
-        world.show_generations();
+        world.trust_vouchers();
         world.kill(world.runs[3]);
         let txn = world.start_force(1);
         world.finish_force().unwrap();

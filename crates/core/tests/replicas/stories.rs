@@ -366,7 +366,7 @@ fn a_ward_catches_up_by_itself_when_the_guardian_that_took_over_is_gone() {
 #[test]
 fn an_idle_ward_learns_that_it_was_deposed_although_its_guardians_have_restarted_since() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     let txn =
         TxnId { birth: 0, term: world.process(0).replicas.ledger(0).unwrap().term(), sequence: 1 };
     world.cut_off(0);

@@ -630,7 +630,7 @@ fn a_replacement_waits_until_every_member_has_heard_of_it() {
 #[test]
 fn a_replacement_goes_on_beside_a_dead_host_once_the_old_machine_is_said_to_be_off() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     world.force(100);
     let old = replace_beside_a_silent_host(&mut world);
     world.kill(old);
@@ -644,7 +644,7 @@ fn a_replacement_goes_on_beside_a_dead_host_once_the_old_machine_is_said_to_be_o
 #[test]
 fn a_host_that_a_dead_copy_has_stopped_waits_for_its_dead_guardian_or_the_operator() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     let txn = world.start_force(5);
     world.finish_force().unwrap();
     world.kill(world.runs[3]);
@@ -736,7 +736,7 @@ fn an_old_copy_that_has_bid_stops_once_its_successor_has_led() {
 #[test]
 fn an_old_machine_that_boots_again_must_be_heard_by_all_as_well() {
     let mut world = open(0, 4);
-    world.show_generations();
+    world.trust_vouchers();
     world.force(100);
     world.kill(world.runs[0]);
     let (disk, machine) = (world.shelf[&0].clone(), world.machines.remove(&0).unwrap());
@@ -783,7 +783,7 @@ fn a_guardian_outbids_a_dead_copy_without_its_own_group_where_no_disk_is_restore
 #[test]
 fn a_guardian_outbids_a_dead_copy_without_its_own_group_on_the_operators_word() {
     let mut world = outbid_a_guardian_beside_a_dead_one(false);
-    world.show_generations();
+    world.trust_vouchers();
     world.assure(0..6, NO_DISK_WAS_RESTORED);
     world.assert_waits(1, &["another copy", "--old-machines-are-off"]);
     world.assure(0..6, OLD_MACHINES_ARE_OFF);

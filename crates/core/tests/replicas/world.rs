@@ -107,8 +107,7 @@ pub struct World {
     /// For the runs that start from now on, instead of the default.
     pub restart_segments: Option<u64>,
     pub disks_are_never_restored: bool,
-    /// The hosts whose machines show a VM generation.
-    generations: BTreeSet<HostId>,
+    trusts_vouchers: bool,
     pub weather: Weather,
     pub thin_link: Option<ThinLink>,
     /// How much longer fetched records take than other messages, as if there were far more of them.
@@ -168,7 +167,7 @@ impl World {
             segment_bytes,
             restart_segments: None,
             disks_are_never_restored,
-            generations: BTreeSet::new(),
+            trusts_vouchers: false,
             weather: Weather::default(),
             thin_link: None,
             fetch_delay: Duration::ZERO,
@@ -209,15 +208,10 @@ impl World {
         }
     }
 
-    /// From now on every machine shows a VM generation, so two replicas of four can vouch for a third.
-    pub fn show_generations(&mut self) {
-        (0..self.placement.hosts()).for_each(|host| self.show_generation(host));
-    }
-
-    pub fn show_generation(&mut self, host: HostId) {
-        self.generations.insert(host);
-        let runs = self.processes.values_mut().filter(|it| it.host == host);
-        runs.for_each(|it| it.replicas.note_vm_generation(true));
+    /// From now on two replicas of four can vouch for a third, as with the word on rollbacks.
+    pub fn trust_vouchers(&mut self) {
+        self.trusts_vouchers = true;
+        self.processes.values_mut().for_each(|it| it.replicas.trust_vouchers());
     }
 
     pub fn process(&self, host: HostId) -> &Process {
@@ -243,7 +237,9 @@ impl World {
         let machine = self.machines.remove(&host).unwrap_or(self.last_run as u32 + 1);
         let config = Config { machine, ..self.config(host) };
         let mut replicas = Replicas::recover(&config, &mut storage, self.now, seed).unwrap();
-        replicas.note_vm_generation(self.generations.contains(&host));
+        if self.trusts_vouchers {
+            replicas.trust_vouchers();
+        }
         let is_replacement =
             self.newcomers.remove(&host) || self.processes.contains_key(&self.runs[host as usize]);
         let (marker, mut out) = (self.markers.remove(&host), Outbox::default());

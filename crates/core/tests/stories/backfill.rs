@@ -49,7 +49,7 @@ fn members(stage: &mut Stage) -> Vec<HostId> {
 #[test]
 fn a_guardian_leaves_only_when_a_majority_has_every_record() {
     let (mut stage, server) = stage();
-    stage.show_generations();
+    stage.trust_vouchers();
     stage.crash(3);
     force(&mut stage, server, 0..20);
     stage.crash(2);

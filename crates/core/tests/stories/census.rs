@@ -64,7 +64,7 @@ fn any_machine_may_reboot_while_one_of_four_failure_domains_is_down() {
     let map = Placement::of(sites.collect());
     for domain in 0..4 {
         let mut stage = Stage::with(64, |config| config.placement = map.clone());
-        stage.show_generations();
+        stage.trust_vouchers();
         let (down, up): (Vec<_>, Vec<_>) = (0..64).partition(|host| host % 4 == domain);
         down.into_iter().for_each(|host| stage.crash(host));
         for host in up {

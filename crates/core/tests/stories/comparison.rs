@@ -506,7 +506,7 @@ fn a_comparing_host_runs_on_although_it_has_missed_the_end_of_its_epoch() {
 #[test]
 fn an_old_copy_that_was_comparing_its_log_stops_as_replaced_although_its_group_has_changed() {
     let mut stage = Stage::new(12);
-    stage.show_generations();
+    stage.trust_vouchers();
     commit(&mut stage, &[0, 4]);
     [8, 9].into_iter().for_each(|host| stage.crash(host));
     stage.lose_power(LOW);

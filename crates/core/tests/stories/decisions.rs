@@ -91,7 +91,7 @@ fn a_decision_takes_a_quorum_of_any_number_of_replicas() {
 #[test]
 fn a_replica_that_has_lost_its_disk_since_it_spoke_makes_no_majority() {
     let (mut stage, owner, store, txn) = after_a_wait(4);
-    stage.show_generations();
+    stage.trust_vouchers();
     stage.lose(|from, to, it| from == 0 && to > 1 && is_append(it));
     stage.commit(owner, txn);
 

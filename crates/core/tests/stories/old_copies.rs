@@ -81,7 +81,7 @@ fn one_ignorant_guardian_is_not_enough_if_the_operator_let_the_successor_in() {
 fn miss_the_successor(has_timeout: bool) {
     for (name, ignorant) in SERVERS.into_iter().flat_map(|name| (5..=7).map(move |it| (name, it))) {
         let mut stage = Stage::with(8, |config| config.disks_are_never_restored = has_timeout);
-        stage.show_generations();
+        stage.trust_vouchers();
         let (owner, server) = (stage.owner(0), stage.server(4, name));
         let txn = stage.work(owner, &[server], Vote::ReadOnly);
         stage.lose(move |_, to, _| to == ignorant);

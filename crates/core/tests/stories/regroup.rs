@@ -163,7 +163,7 @@ fn a_copy_that_does_not_grow_keeps_no_other_group_from_its_newcomer() {
 #[test]
 fn nor_does_a_group_that_has_lost_its_majority_in_the_middle_of_a_move() {
     let mut stage = Stage::with(12, |config| config.segment_bytes = 4 << 10);
-    stage.show_generations();
+    stage.trust_vouchers();
     with_records(&mut stage);
     stage.crash(3);
     stage.lose(|_, to, it| {
@@ -1137,7 +1137,7 @@ fn add_host_4(stage: &mut Stage) -> MemoryStorage {
 #[test]
 fn an_added_host_that_is_set_back_to_its_first_disk_waits_for_no_dead_guardian() {
     let mut stage = Stage::new(4);
-    stage.show_generations();
+    stage.trust_vouchers();
     let first = add_host_4(&mut stage);
     let (owner, server) = (stage.owner(4), stage.server(3, "stock"));
     let txn = stage.begin(owner);

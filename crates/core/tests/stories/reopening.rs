@@ -922,7 +922,7 @@ fn a_wiped_survivor_is_not_spared_on_the_answer_of_one_that_may_be_old() {
 #[test]
 fn a_survivor_that_loses_its_disk_takes_the_handover_back_although_others_vouch_for_it() {
     let mut stage = Stage::new(8);
-    stage.show_generations();
+    stage.trust_vouchers();
     let (backup, map) = (stage.backup(2), stage.config(2).placement.clone());
     stage.lose(|from, to, _| [0, 3].contains(&from) != [0, 3].contains(&to));
     let roster = agree(&mut stage, &[1, 2], 10).unwrap();
@@ -943,7 +943,7 @@ fn a_survivor_that_loses_its_disk_takes_the_handover_back_although_others_vouch_
 #[test]
 fn a_reopening_that_was_given_up_holds_nobody_at_the_gate_once_a_later_term_has_an_entry() {
     let mut stage = Stage::new(8);
-    stage.show_generations();
+    stage.trust_vouchers();
     stage.lose(|from, to, _| [0, 3].contains(&from) != [0, 3].contains(&to));
     agree(&mut stage, &[1, 2], 1);
     stage.heal();
@@ -1052,7 +1052,7 @@ fn newcomers_that_have_lost_their_disks_do_not_trust_a_survivor_that_may_be_old(
 #[test]
 fn nor_does_one_whose_fellow_newcomer_was_removed() {
     let (mut stage, roster) = about_to_publish();
-    stage.show_generations();
+    stage.trust_vouchers();
     let backup = stage.backup(0);
     stage.lose(|from, to, it| {
         let is_append = matches!(body_in_group_0(it), Some(Body::Append(_)));

@@ -329,7 +329,7 @@ fn a_reader_whose_root_was_deposed_unawares_does_not_commit() {
 #[test]
 fn without_an_answer_only_the_stores_stay_closed_and_the_host_says_why() {
     let (mut stage, owner, store) = one_store();
-    stage.show_generations();
+    stage.trust_vouchers();
     let txn = stage.transact(owner, &[store]);
     crash_all(&mut stage, 0..2);
     lose_power(&mut stage);

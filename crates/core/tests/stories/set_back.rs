@@ -1172,7 +1172,7 @@ fn a_ward_of_five_replicas_opens_again_when_each_history_has_reached_two_guardia
 fn a_ward_that_has_passed_the_gate_changes_to_the_branch_of_two_guardians() {
     for (first_writes, second_writes) in [(1, 4), (4, 1)] {
         let (mut stage, snapshot, server) = twins(|_, _| {});
-        stage.show_generations();
+        stage.trust_vouchers();
         let write_slowly = |stage: &mut Stage, count, byte| {
             for lsn in 0..count {
                 write(stage, server, lsn..lsn + 1, byte);

@@ -88,7 +88,7 @@ pub struct Stage {
     /// What the network has lost, in case a story wants it to turn up after all.
     pub lost: Vec<(HostId, HostId, Message)>,
     counter: u64,
-    vm_generation: Option<u64>,
+    trusts_vouchers: bool,
 }
 
 impl Stage {
@@ -129,7 +129,7 @@ impl Stage {
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
             counter: 0,
-            vm_generation: None,
+            trusts_vouchers: false,
         };
         for host in 0..hosts {
             Host::init(&stage.configs[host as usize], &mut stage.disks[host as usize]).unwrap();
@@ -143,13 +143,16 @@ impl Stage {
         let (at, seed) = (host as usize, self.fresh());
         let recovered =
             Host::recover(self.configs[at].clone(), &mut self.disks[at], self.now, seed);
-        self.hosts[at].insert(recovered.unwrap()).note_vm_generation(self.vm_generation);
+        let started = self.hosts[at].insert(recovered.unwrap());
+        if self.trusts_vouchers {
+            started.trust_vouchers();
+        }
     }
 
-    /// From now on every machine shows a VM generation, so two replicas of four can vouch for a third.
-    pub fn show_generations(&mut self) {
-        self.vm_generation = Some(1);
-        self.hosts.iter_mut().flatten().for_each(|it| it.note_vm_generation(self.vm_generation));
+    /// From now on two replicas of four can vouch for a third, as with the word on rollbacks.
+    pub fn trust_vouchers(&mut self) {
+        self.trusts_vouchers = true;
+        self.hosts.iter_mut().flatten().for_each(|it| it.trust_vouchers());
     }
 
     /// The operator tells every host that is up that no disk was restored.

@@ -30,7 +30,7 @@ pub struct Directory {
     pub machine: u32,
     pub grace: Duration,
     pub disks_are_never_restored: bool,
-    pub shows_vm_generation: bool,
+    pub trusts_vouchers: bool,
     /// This run has started from files that were restored or moved.
     pub has_copied_files: bool,
     /// The latest roster of each group that has left its first, which is in the map.
@@ -78,7 +78,7 @@ impl Directory {
             grace,
             machine: config.machine,
             disks_are_never_restored: config.disks_are_never_restored,
-            shows_vm_generation: false,
+            trusts_vouchers: false,
             has_copied_files: false,
             changed: BTreeMap::new(),
             written_in: BTreeMap::new(),

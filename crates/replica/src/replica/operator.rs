@@ -168,9 +168,10 @@ impl Replicas {
         members.all(|it| it.mark(&self.shared.disk).is_some())
     }
 
-    /// Says whether the machine shows a VM generation. If so, the caller must stop this run once that changes.
-    pub fn note_vm_generation(&mut self, is_shown: bool) {
-        self.shared.directory.shows_vm_generation = is_shown;
+    /// Two replicas of four can then vouch for a third, as with the word on rollbacks, but no proof is skipped. Only
+    /// tests do this, since a clone could cost a commit. See `journal/bugs/booted-clone-with-a-generation.md`.
+    pub fn trust_vouchers(&mut self) {
+        self.shared.directory.trusts_vouchers = true;
     }
 
     /// Takes the operator's word, and returns for how many replicas that was news.

@@ -1,7 +1,7 @@
 //! The restart gate of four replicas: what may happen to them, and what must hold.
 //!
 //! The tests that begin with `by_default` are of the gate as it is without `disks_are_never_restored`. Those that
-//! begin with `if_vouchers_are_trusted` add the word on rollbacks, or a VM generation on every machine.
+//! begin with `if_vouchers_are_trusted` add the word on rollbacks.
 //! The others are of the rules that both gates share, and of what the one with the timeout survives.
 
 mod protocol;
@@ -477,13 +477,11 @@ fn by_default_a_machine_that_is_cloned_or_set_back_is_safe_beside_a_bad_disk() {
     }
 }
 
-// Known issue: journal/bugs/booted-clone-with-a-generation.md
+/// A VM generation does not show such a clone, so it is no reason to trust them.
 #[test]
-#[should_panic(expected = "stands: booted-clone-with-a-generation")]
-fn if_vouchers_are_trusted_a_clone_that_boots_is_safe_beside_a_bad_disk() {
+fn if_vouchers_are_trusted_a_clone_that_boots_loses_a_commit_beside_a_bad_disk() {
     assert_eq!(broken_property(trusting(&[Fault::Clone], 0)), None);
-    let broken = broken_property(trusting(&[Fault::Clone, RollBack], 0));
-    assert_eq!(broken, None, "stands: booted-clone-with-a-generation");
+    assert_eq!(broken_property(trusting(&[Fault::Clone, RollBack], 0)), Some(DURABLE));
 }
 
 #[test]

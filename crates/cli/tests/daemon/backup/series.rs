@@ -221,10 +221,8 @@ fn a_restored_cluster_still_tells_its_services_so_after_a_rescue() {
 #[test]
 fn an_added_host_does_not_pass_for_empty_if_one_guardian_lags_and_another_has_lost_its_disk() {
     let hosts = amalgam_lab::cluster::Hosts::New { count: 12, replicas: Some(4) };
-    let cluster = Fixture::start(12, |spec| amalgam_lab::cluster::Spec {
-        hosts,
-        ..showing_generations(spec)
-    });
+    let cluster =
+        Fixture::start(12, |spec| amalgam_lab::cluster::Spec { hosts, ..with_the_word(spec) });
     let directory = cluster.directory();
     add(directory);
     let map = amalgam_daemon::Cluster::load(&cluster.layout().cluster_file()).unwrap();

@@ -56,10 +56,6 @@ impl Evidence {
         self.said[from] = holding.clone();
     }
 
-    pub(super) fn shows_vm_generation(&self, seat: Seat) -> bool {
-        self.said[seat].shows_vm_generation()
-    }
-
     pub(super) fn has_copied_files(&self, seat: Seat) -> bool {
         self.said[seat].has_copied_files()
     }

@@ -168,7 +168,6 @@ impl Group {
         let holding = Holding {
             last: self.node.last(),
             may_be_old: (self.is_recovering() && !self.run.is_up_to_date).then_some(true),
-            shows_vm_generation: turn.directory.shows_vm_generation.then_some(true),
             has_copied_files: self.counts_as_copy(turn.directory).then_some(true),
             whereabouts: self.run.whereabouts(turn),
             your_machine: self.machine_in(to),
