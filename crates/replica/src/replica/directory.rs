@@ -31,8 +31,6 @@ pub struct Directory {
     pub grace: Duration,
     pub disks_are_never_restored: bool,
     pub trusts_vouchers: bool,
-    /// This run has started from files that were restored or moved.
-    pub has_copied_files: bool,
     /// The latest roster of each group that has left its first, which is in the map.
     changed: BTreeMap<HostId, Roster>,
     /// The segment that holds each of them.
@@ -79,7 +77,6 @@ impl Directory {
             machine: config.machine,
             disks_are_never_restored: config.disks_are_never_restored,
             trusts_vouchers: false,
-            has_copied_files: false,
             changed: BTreeMap::new(),
             written_in: BTreeMap::new(),
             bytes: 0,

@@ -159,7 +159,7 @@ impl Replicas {
     /// Says that the log's files are copies of those that the last run used. Each start must say so again, until
     /// [`Self::are_all_up_to_date`].
     pub fn note_copied_files(&mut self) {
-        self.shared.directory.has_copied_files = true;
+        self.groups.iter_mut().for_each(|it| it.run.has_copied_files = true);
     }
 
     /// Whether the disk holds all that this host's replicas have ever acknowledged.

@@ -29,6 +29,8 @@ pub struct Run {
     old_instance: OldInstance,
     /// It began as a replacement only because its log is from before machines were noted.
     pub is_upgraded: bool,
+    /// The start has found it in files that were restored or moved.
+    pub has_copied_files: bool,
     /// It stops because a newer instance holds its seat in a later term.
     pub is_superseded: bool,
     /// The last term in which it led.

@@ -168,7 +168,7 @@ impl Group {
         let holding = Holding {
             last: self.node.last(),
             may_be_old: (self.is_recovering() && !self.run.is_up_to_date).then_some(true),
-            has_copied_files: self.counts_as_copy(turn.directory).then_some(true),
+            has_copied_files: self.counts_as_copy().then_some(true),
             whereabouts: self.run.whereabouts(turn),
             your_machine: self.machine_in(to),
             your_origin: Some(self.origin_in(to)).filter(|&origin| origin != 0),
@@ -313,7 +313,7 @@ impl Group {
             && (recovery.tally.fork == Fork::Undecided
                 || self.rests_on_one_disk(recovery)
                 || self.is_majority_behind(recovery)
-                || self.rests_on_copies(recovery, directory))
+                || self.rests_on_copies(recovery))
     }
 
     /// Whether a commit may be in only one of the logs that it knows of, and that log be old.

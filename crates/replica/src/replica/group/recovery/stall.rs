@@ -61,7 +61,7 @@ impl Group {
         }
         let recovery @ Recovery { tally, .. } = self.stalled()?;
         if self.awaits_operator(directory) {
-            return self.why_it_needs_the_operator(recovery, directory);
+            return self.why_it_needs_the_operator(recovery);
         }
         let (is_lost, any_may_be_old) =
             (self.store.promises.rebuilding, tally.may_be_old().next().is_some());
@@ -112,11 +112,7 @@ impl Group {
         })
     }
 
-    fn why_it_needs_the_operator(
-        &self,
-        recovery: &Recovery,
-        directory: &Directory,
-    ) -> Option<String> {
+    fn why_it_needs_the_operator(&self, recovery: &Recovery) -> Option<String> {
         Some(match self.rests_on_one_disk(recovery) {
             _ if recovery.tally.fork == Fork::Undecided => format!(
                 "the others' logs differ, since the machine that wrote them was reverted to a \
@@ -131,7 +127,7 @@ impl Group {
                 "it waits for an operator, since the log's files on {} were restored or moved, and \
                  later commits may have been only there. If one of those logs was merely moved while \
                  its daemon was stopped, {VOUCH} with `--on` that host. {LAST_RESORT}",
-                self.in_words(self.unproven_copies(recovery, directory).into_iter())?
+                self.in_words(self.unproven_copies(recovery).into_iter())?
             ),
             false => format!(
                 "it waits for an operator, since most copies are lost or were behind, as those on \
