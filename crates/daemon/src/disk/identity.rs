@@ -91,7 +91,8 @@ mod tests {
 
     #[test]
     fn a_log_that_is_written_or_renamed_stays_the_original() {
-        let script = "cp -a log backup; echo more >> log/1.segment; echo new > log/2.segment";
+        let script =
+            "cp -a log backup; echo more >> log/00000001.segment; echo new > log/00000002.segment";
         assert_eq!(found_after(script), Identity::Original);
         assert_eq!(found_after("mv log away; mv away log"), Identity::Original);
     }
@@ -107,7 +108,7 @@ mod tests {
         }
         // Not every file system says when a file was made.
         if tempfile::tempfile().unwrap().metadata().unwrap().created().is_ok() {
-            let script = "cp -a log/1.segment draft; mv draft log/1.segment";
+            let script = "cp -a log/00000001.segment draft; mv draft log/00000001.segment";
             assert_eq!(found_after(script), Identity::Copy);
         }
     }
