@@ -1,4 +1,4 @@
-//! Small models of the protocols whose safety is hardest to see. `one_force` and `counting` play random
+//! Small models of the protocols whose safety is hardest to see. `one_force`, `counting` and `stamps` play random
 //! seeds, and the others are explored in full.
 //!
 //! A model states the protocol's rules, and can leave out any one of them. The tests show that the
@@ -19,6 +19,7 @@ mod forgetting;
 mod gate;
 mod handover;
 mod one_force;
+mod stamps;
 
 use std::{fmt::Debug, hash::Hash};
 
