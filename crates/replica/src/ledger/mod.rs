@@ -6,6 +6,7 @@
 //! holds the parts that other hosts have in those commits, and the news that this host has heard.
 
 mod ballots;
+mod by_host;
 mod copies;
 mod cut;
 mod decisions;

@@ -1,15 +1,17 @@
 //! A table of news: for each host its latest term, and the dead transactions of that term.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use amalgam_wire::{HostId, TxnId, record::NewsRow};
 use rangemap::RangeSet;
 use siphasher::sip::SipHasher13;
 
+use super::by_host::ByHost;
+
 /// Facts only accumulate, so tables can be merged in any order.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct News {
-    rows: BTreeMap<HostId, Row>,
+    rows: ByHost<Row>,
     /// The sum of a hash for each term and each range, so that a change costs no look at the rest.
     digest: u64,
 }
@@ -23,29 +25,29 @@ struct Row {
 impl News {
     /// The host's latest term, or 0 if it is not known to have had one.
     pub fn term(&self, host: HostId) -> u64 {
-        self.rows.get(&host).map_or(0, |row| row.term)
+        self.rows.get(host).map_or(0, |row| row.term)
     }
 
     /// Whether the transaction may run no more handlers. It may have committed before that.
     pub fn is_dead(&self, txn: TxnId) -> bool {
-        self.rows.get(&txn.birth).is_some_and(|row| {
+        self.rows.get(txn.birth).is_some_and(|row| {
             txn.term < row.term || txn.term == row.term && row.dead.contains(&txn.sequence)
         })
     }
 
     /// The hosts that have had a term.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
-        self.rows.keys().copied()
+        self.rows.iter().map(|(host, _)| host)
     }
 
     /// How many ranges of dead transactions the host's row has.
     pub fn ranges(&self, host: HostId) -> usize {
-        self.rows.get(&host).map_or(0, |row| row.dead.len())
+        self.rows.get(host).map_or(0, |row| row.dead.len())
     }
 
     /// All that is known of one host.
     pub fn row(&self, host: HostId) -> Option<NewsRow> {
-        let Row { term, dead } = self.rows.get(&host)?;
+        let Row { term, dead } = self.rows.get(host)?;
         Some(NewsRow {
             host,
             term: *term,
@@ -65,7 +67,7 @@ impl News {
 
     /// A row without the ranges that the table has, unless it has all that the row says.
     pub fn unknown(&self, told: &NewsRow) -> Option<NewsRow> {
-        let row = self.rows.get(&told.host).filter(|row| row.term >= told.term);
+        let row = self.rows.get(told.host).filter(|row| row.term >= told.term);
         let Some(row) = row else { return Some(told.clone()) };
         let is_known = |ends: &[u64]| row.dead.get(&ends[0]).is_some_and(|it| ends[1] <= it.end);
         let new = told.dead.chunks_exact(2).filter(|ends| row.term == told.term && !is_known(ends));
@@ -84,19 +86,15 @@ impl News {
         if term < self.term(host).max(1) {
             return false;
         }
-        let Self { rows, digest } = self;
-        let mut is_new = false;
-        let row = match rows.get_mut(&host) {
-            Some(row) if row.term == term => row,
-            _ => {
-                if let Some(old) = rows.remove(&host) {
-                    let ranges = old.dead.iter().chain([&TERM_ALONE]);
-                    ranges.for_each(|it| *digest = digest.wrapping_sub(hash(host, old.term, it)));
-                }
-                (*digest, is_new) = (digest.wrapping_add(hash(host, term, &TERM_ALONE)), true);
-                rows.entry(host).or_insert(Row { term, dead: RangeSet::new() })
-            }
-        };
+        let (row, digest) = (self.rows.get_or_default(host), &mut self.digest);
+        let mut is_new = row.term != term;
+        if is_new {
+            let old = std::mem::replace(row, Row { term, dead: RangeSet::new() });
+            // No host has had term 0, so that row was made just now.
+            let ranges = old.dead.iter().chain((old.term > 0).then_some(&TERM_ALONE));
+            ranges.for_each(|it| *digest = digest.wrapping_sub(hash(host, old.term, it)));
+            *digest = digest.wrapping_add(hash(host, term, &TERM_ALONE));
+        }
         let ranges = told.dead.chunks_exact(2).map(|ends| ends[0]..ends[1]);
         for range in ranges.filter(|range| !range.is_empty()) {
             is_new |= row.dead.gaps(&range).map(&mut on_death).count() > 0;

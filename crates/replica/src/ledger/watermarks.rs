@@ -10,18 +10,21 @@ use amalgam_wire::{
     HostId,
     record::{Loss, Run, Watermark, WatermarksImage},
 };
+use smallvec::SmallVec;
+
+use super::by_host::ByHost;
 
 /// A host's watermark must outlast the first one of its next run, which may have started from a backup.
 const RUNS_SEEN_KEPT: usize = 2;
 
 /// The latest watermarks of other hosts: one for each of their last runs, oldest first.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Seen(BTreeMap<HostId, Vec<Watermark>>);
+pub struct Seen(ByHost<SmallVec<[Watermark; 1]>>);
 
 impl Seen {
     /// True if it is news.
     pub fn insert(&mut self, new: Watermark) -> bool {
-        let marks = self.0.entry(new.host).or_default();
+        let marks = self.0.get_or_default(new.host);
         match marks.binary_search_by_key(&run_of(&new), run_of) {
             Ok(at) if new.batches <= marks[at].batches => return false,
             Ok(at) => marks[at] = new,
@@ -34,7 +37,7 @@ impl Seen {
 
     /// Those of one host, oldest first.
     pub fn of(&self, host: HostId) -> &[Watermark] {
-        self.0.get(&host).map_or(&[], Vec::as_slice)
+        self.0.get(host).map_or(&[], SmallVec::as_slice)
     }
 
     /// Whether one of them is of the same run as this one.
@@ -44,12 +47,12 @@ impl Seen {
 
     /// Drops those of one host.
     pub fn forget(&mut self, host: HostId) {
-        self.0.remove(&host);
+        self.0.remove(host);
     }
 
     /// All of them.
     pub fn iter(&self) -> impl Iterator<Item = Watermark> {
-        self.0.values().flatten().copied()
+        self.0.iter().flat_map(|(_, marks)| marks).copied()
     }
 }
 
