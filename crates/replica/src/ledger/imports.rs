@@ -30,7 +30,7 @@ impl Ledger {
     pub(super) fn adopt(&mut self, adopted: &Adopted) {
         self.copies.adopt(adopted, self.term);
         if self.copy_number(&adopted.server).is_some() {
-            self.streams.entry(adopted.server.clone()).and_modify(|it| it.follows = None);
+            self.streams.get_mut(&adopted.server).into_iter().for_each(|it| it.follows = None);
         }
     }
 
@@ -38,7 +38,7 @@ impl Ledger {
         &mut self,
         &Importing { ref server, shift, follows, kept_bytes }: &Importing,
     ) {
-        let stream = self.streams.entry(server.clone()).or_default();
+        let stream = self.streams.get_or_default(server);
         stream.next = stream.next.max(stream.tail);
         (stream.shift, stream.follows, stream.kept_bytes) =
             (shift.min(stream.tail), follows, kept_bytes);

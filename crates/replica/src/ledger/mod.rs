@@ -7,6 +7,7 @@
 
 mod ballots;
 mod by_host;
+mod by_server;
 mod copies;
 mod cut;
 mod decisions;
@@ -29,6 +30,7 @@ use amalgam_wire::{
 
 pub use self::{
     ballots::Ballots,
+    by_server::ByServer,
     copies::Copies,
     cut::Ledgers,
     decisions::Decisions,
@@ -86,7 +88,7 @@ pub struct Open {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Ledger {
     term: u64,
-    streams: BTreeMap<String, Stream>,
+    streams: ByServer<Stream>,
     open: BTreeMap<TxnId, Open>,
     decisions: Decisions,
     ballots: Ballots,
@@ -118,7 +120,7 @@ impl Ledger {
                     self.held.forget(&self.decisions);
                 }
                 Record::Enrolled(enrolled) => {
-                    let stream = self.streams.entry(enrolled.server.clone()).or_default();
+                    let stream = self.streams.get_or_default(&enrolled.server);
                     stream.coordinator_log = enrolled.coordinator_log;
                     stream.marks_cuts = enrolled.marks_cuts();
                     stream.prepares_outside = enrolled.prepares_outside();
@@ -247,7 +249,7 @@ impl Ledger {
     }
 
     /// Every server that ever attached, by name.
-    pub fn streams(&self) -> &BTreeMap<String, Stream> {
+    pub fn streams(&self) -> &ByServer<Stream> {
         &self.streams
     }
 
@@ -319,10 +321,7 @@ impl Ledger {
     }
 
     fn append(&mut self, data: &Data) {
-        let stream = match self.streams.get_mut(&data.server) {
-            Some(stream) => stream,
-            None => self.streams.entry(data.server.clone()).or_default(),
-        };
+        let stream = self.streams.get_or_default(&data.server);
         stream.next = data.lsn.saturating_add(1);
         if let Some(last) = stream.terms.last_entry().filter(|last| *last.get() == self.term) {
             last.remove();
@@ -339,7 +338,7 @@ impl Ledger {
 
     fn restore(&mut self, &Restoring { ref server, first, source }: &Restoring) {
         let empty = Stream { tail: first, next: first, ..Stream::default() };
-        self.streams.entry(server.clone()).or_insert(empty).restoring = source;
+        self.streams.get_or_insert_with(server, || empty).restoring = source;
     }
 
     fn prepare(&mut self, prepared: &Prepared) {
@@ -377,7 +376,7 @@ impl Ledger {
     }
 
     fn move_tail(&mut self, tail: &Tail) {
-        let stream = self.streams.entry(tail.server.clone()).or_default();
+        let stream = self.streams.get_or_default(&tail.server);
         stream.tail = tail.lsn;
         stream.bytes = tail.kept_bytes;
         stream.kept_bytes = tail.kept_bytes;

@@ -112,7 +112,7 @@ impl Ledger {
         });
         Self {
             term: self.term,
-            streams: [(server.into(), stream)].into(),
+            streams: [(server.into(), stream)].into_iter().collect(),
             open: open.collect(),
             ballots: self.ballots.clone(),
             witnesses: self.witnesses.clone(),

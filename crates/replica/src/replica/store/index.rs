@@ -1,11 +1,14 @@
 //! Where on this disk the committed records of one group's servers are.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use amalgam_wire::{Lsn, record::Data};
 
 use super::slots::{Slot, Slots};
-use crate::{ledger::Ledger, log::Location};
+use crate::{
+    ledger::{ByServer, Ledger},
+    log::Location,
+};
 
 /// At least what a record takes on disk besides its data and its server's name.
 const OVERHEAD_BYTES: u64 = 52;
@@ -13,7 +16,7 @@ const OVERHEAD_BYTES: u64 = 52;
 /// The records that the ledger needs, but for its [gaps](super::gaps).
 #[derive(Default)]
 pub struct Index {
-    streams: BTreeMap<String, Slots>,
+    streams: ByServer<Slots>,
     live_bytes: u64,
 }
 
@@ -48,16 +51,13 @@ impl Index {
 
     /// Where both have a record, the later index's place counts.
     pub fn extend(&mut self, later: Self) {
-        for (server, slots) in later.streams {
-            slots.range(0..Lsn::MAX).for_each(|(lsn, slot)| self.put(&server, lsn, slot));
+        for (server, slots) in &later.streams {
+            slots.range(0..Lsn::MAX).for_each(|(lsn, slot)| self.put(server, lsn, slot));
         }
     }
 
     fn put(&mut self, server: &str, lsn: Lsn, slot: Slot) {
-        let slots = match self.streams.get_mut(server) {
-            Some(slots) => slots,
-            None => self.streams.entry(server.to_owned()).or_default(),
-        };
+        let slots = self.streams.get_or_default(server);
         self.live_bytes += slot.cost(server);
         if let Some(old) = slots.insert(lsn, slot) {
             self.live_bytes -= old.cost(server);
@@ -72,14 +72,14 @@ impl Index {
 
     /// Forgets the records that lie before this place.
     pub fn drop_before(&mut self, place: Location) {
-        for (server, slots) in &mut self.streams {
+        for (server, slots) in self.streams.iter_mut() {
             self.live_bytes -= remove_if(server, slots, 0..Lsn::MAX, |it| it < place);
         }
     }
 
     /// Of the records before this place, forgets those that this ledger had not come to by the end of this term.
     pub fn drop_beyond(&mut self, ledger: &Ledger, term: u64, place: Location) {
-        for (server, slots) in &mut self.streams {
+        for (server, slots) in self.streams.iter_mut() {
             let terms = ledger.stream(server).into_iter().flat_map(|it| &it.terms);
             let last = terms.filter(|&(_, &it)| it <= term).map(|(&lsn, _)| lsn).max();
             let first = last.map_or(0, |lsn| lsn.saturating_add(1));
