@@ -1,6 +1,6 @@
 //! All that a host wants done in the world outside.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use amalgam_wire::{
     Abort, Answer, CallResult, HostId, SessionId,
@@ -71,7 +71,8 @@ pub struct Outbox {
     for_remote: VecDeque<(SessionId, Notice)>,
     /// What the driver had left after the last turn, and what has been reserved in this one.
     unread_bytes: FxHashMap<Recipient, usize>,
-    counters: FxHashMap<&'static str, u64>,
+    /// By the address and the length of the name, so that counting never reads that. A name may have several.
+    counters: FxHashMap<(usize, usize), (&'static str, u64)>,
     /// The marker of this cut goes ahead of every message.
     pub cut: Option<u64>,
     /// The peers whose links must hold nothing back in this turn.
@@ -233,11 +234,19 @@ impl Outbox {
 
     /// Adds to a counter.
     pub fn add(&mut self, counter: &'static str, amount: u64) {
-        *self.counters.entry(counter).or_default() += amount;
+        let key = (counter.as_ptr().addr(), counter.len());
+        self.counters.entry(key).or_insert((counter, 0)).1 += amount;
+    }
+
+    /// The value of one counter.
+    pub fn counter(&self, counter: &str) -> u64 {
+        self.counters.values().filter(|&&(name, _)| name == counter).map(|&(_, value)| value).sum()
     }
 
     /// Every counter that is above zero.
     pub fn counters(&self) -> impl Iterator<Item = (&'static str, u64)> {
-        self.counters.iter().map(|(&name, &value)| (name, value))
+        let mut sums = BTreeMap::new();
+        self.counters.values().for_each(|&(name, value)| *sums.entry(name).or_default() += value);
+        sums.into_iter()
     }
 }

@@ -33,7 +33,7 @@ struct LogState {
 }
 
 fn cleanings(daemon: &mut Host) -> u64 {
-    daemon.outbox().counters().find(|&(event, _)| event == "cleanings").map_or(0, |(_, it)| it)
+    daemon.outbox().counter("cleanings")
 }
 
 /// How many sound replicas of a group it takes to meet every majority.

@@ -127,7 +127,7 @@ pub(super) struct Host {
 
 impl Host {
     pub fn count(&self, counter: &str) -> u64 {
-        self.out.counters().filter(|&(name, _)| name == counter).map(|(_, value)| value).sum()
+        self.out.counter(counter)
     }
 }
 

@@ -159,8 +159,7 @@ impl World {
         let (host, may_have_strays) =
             (self.machines[machine].host, self.machines.iter().any(|it| it.was_set_back));
         let Some(daemon) = &mut self.machines[machine].daemon else { return };
-        let has_undone =
-            daemon.host.outbox().counters().any(|(event, _)| event == "stray_work_undone");
+        let has_undone = daemon.host.outbox().counter("stray_work_undone") > 0;
         let is_store =
             |&id: &ProcessId| matches!(self.processes[id].role, Role::Server(it) if it.has_store());
         // A store hangs up by itself when it reads why.
