@@ -5,16 +5,27 @@
 //!
 //! A branch is listed under each [`Tie`] that it has ever had, until it ends. So the index may name too many, and
 //! whoever uses it still asks each branch whether the event concerns it.
+//!
+//! Most branches end before any such event. So new ties are listed only when the index is next asked.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    cell::RefCell,
+    collections::BTreeSet,
+    ops::{Bound, Range},
+};
 
 use amalgam_wire::{HostId, TxnId, peer::HostTerm};
+use rustc_hash::FxHashSet;
 
 use crate::{
     SessionId,
     by_session::{FIRST_TXN, LAST_TXN},
     servers::ServerId,
 };
+
+/// So many branches may have ties that are not listed, and each so many. That bounds the work for one question.
+const UNLISTED_BRANCHES_MAX: usize = 2048;
+const UNLISTED_TIES_MAX: usize = 32;
 
 /// Something that a transaction depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,18 +43,25 @@ pub(super) enum Tie {
 /// One branch's entries in the index.
 #[derive(Default)]
 pub(super) struct Ties {
-    all: Vec<Tie>,
-    /// How many of them the index has. The rest are from the present step.
-    listed: usize,
+    noted: RefCell<Noted>,
     owner: Option<SessionId>,
     asks_guardians: bool,
     /// How many of the hosts that it rests on have been noted.
     rested_on: usize,
 }
 
+#[derive(Default)]
+struct Noted {
+    all: Vec<Tie>,
+    /// How many of them are listed.
+    listed: usize,
+    /// The index knows that there are more.
+    is_announced: bool,
+}
+
 impl Ties {
     pub fn note(&mut self, tie: Tie) {
-        self.all.push(tie);
+        self.noted.get_mut().all.push(tie);
     }
 
     /// Notes what has changed of these. A branch only ever adds to the hosts that it rests on.
@@ -57,7 +75,7 @@ impl Ties {
             self.note(Tie::Guardians);
         }
         if std::mem::replace(&mut self.owner, owner) != owner {
-            self.all.extend(owner.map(Tie::Session));
+            self.noted.get_mut().all.extend(owner.map(Tie::Session));
         }
         for new in &rests_on[std::mem::replace(&mut self.rested_on, rests_on.len())..] {
             self.note(Tie::Host(new.host));
@@ -66,27 +84,74 @@ impl Ties {
 }
 
 #[derive(Default)]
-pub(super) struct Index(BTreeSet<(Tie, TxnId)>);
+pub(super) struct Index {
+    listed: RefCell<BTreeSet<(Tie, TxnId)>>,
+    /// The branches that have further ties.
+    unlisted: RefCell<FxHashSet<TxnId>>,
+}
+
+/// An index in which every tie is listed.
+#[derive(Clone, Copy)]
+pub(super) struct Complete<'a>(&'a RefCell<BTreeSet<(Tie, TxnId)>>);
 
 impl Index {
-    /// Lists a branch under the ties that it has noted since the last time.
+    /// Takes the ties that a branch has noted since the last time.
     pub fn update(&mut self, txn: TxnId, ties: &mut Ties) {
-        ties.all.extract_if(ties.listed.., |tie| !self.0.insert((*tie, txn))).for_each(drop);
-        ties.listed = ties.all.len();
+        let (noted, unlisted) = (ties.noted.get_mut(), self.unlisted.get_mut());
+        let new = noted.all.len() - noted.listed;
+        if new > UNLISTED_TIES_MAX || new > 0 && unlisted.len() >= UNLISTED_BRANCHES_MAX {
+            noted.list(txn, self.listed.get_mut());
+        } else if new > 0 && !std::mem::replace(&mut noted.is_announced, true) {
+            unlisted.insert(txn);
+        }
     }
 
-    pub fn remove(&mut self, txn: TxnId, ties: &Ties) {
-        ties.all.iter().for_each(|&tie| _ = self.0.remove(&(tie, txn)));
+    pub fn remove(&mut self, txn: TxnId, ties: &mut Ties) {
+        let Noted { all, listed, is_announced } = ties.noted.get_mut();
+        all[..*listed].iter().for_each(|&tie| _ = self.listed.get_mut().remove(&(tie, txn)));
+        if *is_announced {
+            self.unlisted.get_mut().remove(&txn);
+        }
     }
 
+    /// Lists what is not yet listed.
+    pub fn complete<'a>(&self, ties_of: impl Fn(TxnId) -> &'a Ties) -> Complete<'_> {
+        let mut unlisted = self.unlisted.borrow_mut();
+        if !unlisted.is_empty() {
+            for txn in unlisted.drain() {
+                let mut noted = ties_of(txn).noted.borrow_mut();
+                noted.list(txn, &mut self.listed.borrow_mut());
+                noted.is_announced = false;
+            }
+        }
+        Complete(&self.listed)
+    }
+}
+
+impl Noted {
+    fn list(&mut self, txn: TxnId, index: &mut BTreeSet<(Tie, TxnId)>) {
+        self.all.extract_if(self.listed.., |tie| !index.insert((*tie, txn))).for_each(drop);
+        self.listed = self.all.len();
+    }
+}
+
+impl Complete<'_> {
     /// In the order of their ids.
-    pub fn tied_to(&self, tie: Tie) -> impl Iterator<Item = TxnId> {
-        self.0.range((tie, FIRST_TXN)..=(tie, LAST_TXN)).map(|&(_, txn)| txn)
+    pub fn tied_to(self, tie: Tie) -> impl Iterator<Item = TxnId> {
+        self.between((tie, FIRST_TXN), Bound::Included((tie, LAST_TXN)))
     }
 
     /// Those whose ids are in this range, both ends of which have the same birth host.
-    pub fn born_in(&self, ids: Range<TxnId>) -> impl Iterator<Item = TxnId> {
+    pub fn born_in(self, ids: Range<TxnId>) -> impl Iterator<Item = TxnId> {
         let birth = Tie::Host(ids.start.birth);
-        self.0.range((birth, ids.start)..(birth, ids.end)).map(|&(_, txn)| txn)
+        self.between((birth, ids.start), Bound::Excluded((birth, ids.end)))
+    }
+
+    fn between(self, first: (Tie, TxnId), end: Bound<(Tie, TxnId)>) -> impl Iterator<Item = TxnId> {
+        let next = move |start| self.0.borrow().range((start, end)).next().copied();
+        let found = std::iter::successors(next(Bound::Included(first)), move |&last| {
+            (end != Bound::Included(last)).then(|| next(Bound::Excluded(last)))?
+        });
+        found.map(|(_, txn)| txn)
     }
 }

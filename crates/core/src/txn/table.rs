@@ -11,7 +11,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::{
     branch::Branch,
-    index::{Index, Tie},
+    index::{Complete, Index, Tie},
     recovery::inquiries::Branches,
 };
 use crate::{
@@ -153,8 +153,12 @@ impl Table {
         wanted
     }
 
+    fn index(&self) -> Complete<'_> {
+        self.index.complete(|txn| self.branches[&txn].noted_ties())
+    }
+
     fn tied_to(&self, tie: Tie) -> impl Iterator<Item = &Branch> {
-        self.index.tied_to(tie).filter_map(|txn| self.get(txn))
+        self.index().tied_to(tie).filter_map(|txn| self.get(txn))
     }
 
     /// The transactions of one birth host that have branches here, between two of its stamps, in order.
@@ -164,7 +168,7 @@ impl Table {
         stamps: Range<Stamp>,
     ) -> impl Iterator<Item = TxnId> {
         let id = |Stamp { term, sequence }| TxnId { birth, term, sequence };
-        self.index.born_in(id(stamps.start)..id(stamps.end)).inspect(|_| visit(&self.visits))
+        self.index().born_in(id(stamps.start)..id(stamps.end)).inspect(|_| visit(&self.visits))
     }
 
     /// How often a branch has been looked at. Tests measure the cost of an event by this.
@@ -214,7 +218,7 @@ impl Table {
 
     /// Whether any transaction calls the server, or has a part there.
     pub fn is_using(&self, server: ServerId) -> bool {
-        self.index.tied_to(Tie::Server(server)).any(|txn| self.has_joined(txn, server))
+        self.index().tied_to(Tie::Server(server)).any(|txn| self.has_joined(txn, server))
     }
 
     /// Whether a server is being called for the transaction, or still takes part in it.

@@ -266,6 +266,11 @@ impl Branch {
         &mut self.ties
     }
 
+    /// The same, as of its last step.
+    pub fn noted_ties(&self) -> &Ties {
+        &self.ties
+    }
+
     pub fn txn(&self) -> TxnId {
         self.txn
     }
