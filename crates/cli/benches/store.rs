@@ -1,6 +1,7 @@
 //! A store's memory, its scans and large values, and a Python store beside a Rust one.
 //!
 //! `cargo bench --bench store`. For the last, set `PYTHON` to an interpreter that has the package.
+//! With `-- rates` it measures only commits a second.
 
 use std::{
     cell::Cell,
@@ -99,11 +100,10 @@ async fn main() -> Result<()> {
     let cluster =
         LocalCluster::start(Spec::new(env!("CARGO_BIN_EXE_amalgam"), directory.path(), 4))?;
     let host = Host::connect(cluster.socket(0)).await?.with_timeout(Duration::from_secs(120));
-    sizes(&cluster, &host).await?;
-    if let Some(python) = std::env::var_os("PYTHON") {
-        languages(&cluster, &host, python.into()).await?;
+    if !std::env::args().any(|argument| argument == "rates") {
+        sizes(&cluster, &host).await?;
     }
-    Ok(())
+    rates(&cluster, &host, std::env::var_os("PYTHON").map(Into::into)).await
 }
 
 async fn sizes(cluster: &LocalCluster, host: &Host) -> Result<()> {
@@ -148,7 +148,7 @@ async fn sizes(cluster: &LocalCluster, host: &Host) -> Result<()> {
     Ok(())
 }
 
-async fn languages(cluster: &LocalCluster, host: &Host, python: PathBuf) -> Result<()> {
+async fn rates(cluster: &LocalCluster, host: &Host, python: Option<PathBuf>) -> Result<()> {
     run_on_own_thread(store::serve(cluster.socket(1), "rust", Durability::Recoverable, stock));
     run_on_own_thread(store::serve(
         cluster.socket(1),
@@ -156,13 +156,20 @@ async fn languages(cluster: &LocalCluster, host: &Host, python: PathBuf) -> Resu
         Durability::Recoverable,
         store_server,
     ));
-    let mut python = tokio::process::Command::new(python);
-    python.args(["-c", PYTHON_STOCK]).env("AMALGAM_SOCKET", cluster.socket(1));
-    let python = python.kill_on_drop(true).spawn()?;
-    let schedule = format!("/proc/{}/schedstat", python.id().context("it has ended")?);
-    let python_ns =
-        || fs::read(&schedule).map(|it| number(it.split(|&byte| byte == b' ').next().unwrap()));
+    let start_python = |python| {
+        let mut python = tokio::process::Command::new(python);
+        python.args(["-c", PYTHON_STOCK]).env("AMALGAM_SOCKET", cluster.socket(1));
+        python.kill_on_drop(true).spawn()
+    };
+    let python = python.map(start_python).transpose()?;
+    let python_ns = || {
+        let Some(python) = &python else { return anyhow::Ok(0) };
+        let schedule =
+            fs::read(format!("/proc/{}/schedstat", python.id().context("it has ended")?))?;
+        Ok(number(schedule.split(|&byte| byte == b' ').next().unwrap()))
+    };
     let stores = ["rust", "python", "remote"].map(|name| (name, Cell::new(0)));
+    let stores = &stores[..if python.is_some() { stores.len() } else { 1 }];
     for (name, count) in stores.iter().cycle().take(3 * stores.len()) {
         await_server(host, name).await;
         let (start, before, ns_before) = (Instant::now(), count.get(), python_ns()?);
