@@ -3,6 +3,8 @@
 //! Each use of a key puts a call after those whose earlier uses conflict with it, and a cycle in that
 //! order vetoes the transaction. To make cycles rare, a call first waits for such a one to end. That wait
 //! is bounded, since no detector sees it, and calls at two servers may be waiting for each other.
+//!
+//! Most calls run alone. The uses of such a one are only listed, and enter an order if a second call comes.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -12,6 +14,7 @@ use std::{
 use amalgam_wire::{Abort, Reason, TxnId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::{
     Mode,
@@ -23,6 +26,8 @@ use super::{
 const PATIENCE_MAX: Duration = Duration::from_secs(1);
 /// For a call whose daemon does not say how much time it has.
 const TIMEOUT_MS: u32 = 10_000;
+/// The list of a call that runs alone has room for so many uses.
+const LISTED_MAX: usize = 16;
 
 /// Whether a call may use a key now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,8 +44,16 @@ pub enum Turn {
 pub struct CallOrder {
     /// Only while one of its calls runs. A later call comes after all of these.
     txns: FxHashMap<TxnId, Calls>,
+    /// The transactions that are not yet among those.
+    alone: FxHashMap<TxnId, Alone>,
     alarms: BTreeSet<(Duration, TxnId, u64)>,
     woken: VecDeque<(TxnId, u64)>,
+}
+
+struct Alone {
+    call: u64,
+    timeout_ms: Option<u32>,
+    uses: SmallVec<[(Bytes, Mode); 2]>,
 }
 
 #[derive(Default)]
@@ -61,6 +74,24 @@ struct Running {
 impl CallOrder {
     /// A call has come. The arguments are those of its Invoke.
     pub fn begin(&mut self, txn: TxnId, call: u64, parent: Option<u64>, timeout_ms: Option<u32>) {
+        if self.is_idle(txn) {
+            self.alone.insert(txn, Alone { call, timeout_ms, uses: SmallVec::new() });
+        } else {
+            self.begin_order(txn);
+            self.add(txn, call, parent, timeout_ms);
+        }
+    }
+
+    /// Catches up with what a call has done alone, if one has.
+    fn begin_order(&mut self, txn: TxnId) {
+        let Some(Alone { call, timeout_ms, uses }) = self.alone.remove(&txn) else { return };
+        self.add(txn, call, None, timeout_ms);
+        for (key, mode) in uses {
+            self.note((txn, call), Keys::One(&key), mode).expect("one call makes no cycle");
+        }
+    }
+
+    fn add(&mut self, txn: TxnId, call: u64, parent: Option<u64>, timeout_ms: Option<u32>) {
         let Calls { running, precedence, .. } = self.txns.entry(txn).or_default();
         let parent = parent.and_then(|it| running.get(&it)).map(|it| it.node);
         running.entry(call).or_insert_with(|| Running {
@@ -72,6 +103,9 @@ impl CallOrder {
 
     /// Its handler is over.
     pub fn end(&mut self, txn: TxnId, call: u64) {
+        if self.alone.get(&txn).is_some_and(|it| it.call == call) {
+            self.alone.remove(&txn);
+        }
         let Some(calls) = self.txns.get_mut(&txn) else { return };
         let Some(Running { node, waits_until, .. }) = calls.running.remove(&call) else { return };
         if let Some(until) = waits_until {
@@ -135,6 +169,14 @@ impl CallOrder {
         keys: Keys,
         mode: Mode,
     ) -> Result<(), Abort> {
+        match (self.alone.get_mut(&txn).filter(|it| it.call == call), keys) {
+            (Some(alone), Keys::One(key)) if alone.uses.len() < LISTED_MAX => {
+                alone.uses.push((key.clone(), mode));
+                return Ok(());
+            }
+            (Some(_), _) => self.begin_order(txn),
+            (None, _) => {}
+        }
         let Some(Calls { running, precedence, uses, .. }) = self.txns.get_mut(&txn) else {
             return Ok(());
         };
@@ -146,10 +188,11 @@ impl CallOrder {
     }
 
     pub(crate) fn is_idle(&self, txn: TxnId) -> bool {
-        !self.txns.contains_key(&txn)
+        !self.alone.contains_key(&txn) && !self.txns.contains_key(&txn)
     }
 
     pub(crate) fn forget(&mut self, txn: TxnId) {
+        self.alone.remove(&txn);
         for (call, running) in self.txns.remove(&txn).into_iter().flat_map(|it| it.running) {
             _ = running.waits_until.map(|until| self.alarms.remove(&(until, txn, call)));
         }
