@@ -179,7 +179,7 @@ fn ledger_images() {
                 Trust { birth: host, term: rng.random::<bool>().then_some(txn.term) }.into(),
                 Forget { below: txn.stamp(), except: None }.into(),
             ];
-            ledger.apply(txn.term, &records);
+            ledger.apply(txn.term, records);
             ledger.outcome(txn);
             assert_eq!(Ledger::decode(ledger.encode()), Some(ledger));
         }

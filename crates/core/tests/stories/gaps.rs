@@ -532,7 +532,7 @@ fn a_host_that_went_idle_unheard_by_its_guardians_fences_after_a_loss_of_power()
 fn a_record_of_no_witnesses_closes_no_gap_when_it_is_proposed_again_in_a_later_term() {
     let mut ledger = one_store().0.host(4).replicas().own_ledger().clone();
     let term = ledger.term();
-    ledger.apply(term + 1, [&Witnesses { term, ..Witnesses::default() }.into()]);
+    ledger.apply(term + 1, [Witnesses { term, ..Witnesses::default() }.into()]);
     assert!(ledger.has_gap());
 }
 

@@ -205,7 +205,7 @@ mod tests {
         use amalgam_wire::record::{Data, Tail};
         let (mut ledger, txn) = (Ledger::default(), Some(Default::default()));
         for lsn in 0..10_000 {
-            ledger.append(&Data { server: "s".into(), lsn, txn, ..Data::default() });
+            ledger.append(Data { server: "s".into(), lsn, txn, ..Data::default() });
             ledger.move_tail(&Tail { server: "s".into(), lsn: lsn + 1, kept_bytes: 0 });
         }
         let image = ledger.encode();

@@ -102,21 +102,21 @@ pub struct Ledger {
 
 impl Ledger {
     /// Applies a committed entry, also one without records.
-    pub fn apply<'a>(&mut self, term: u64, records: impl IntoIterator<Item = &'a Record>) {
+    pub fn apply(&mut self, term: u64, records: impl IntoIterator<Item = Record>) {
         self.term = term;
         let mut records = records.into_iter().peekable();
         let is_batch = records.peek().is_some();
         for record in records {
             match record {
                 Record::Data(data) => self.append(data),
-                Record::Tail(tail) => self.move_tail(tail),
+                Record::Tail(tail) => self.move_tail(&tail),
                 Record::Prepared(prepared) => self.prepare(prepared),
-                Record::Voided(voided) => self.void(voided),
+                Record::Voided(voided) => self.void(&voided),
                 Record::Ended(ended) => self.end(ended.txn, ended.committed),
                 Record::Decided(decided) => self.decide(decided),
-                Record::Milestone(milestone) => self.decisions.mark(*milestone),
+                Record::Milestone(milestone) => self.decisions.mark(milestone),
                 Record::Forget(forget) => {
-                    self.decisions.forget(forget);
+                    self.decisions.forget(&forget);
                     self.held.forget(&self.decisions);
                 }
                 Record::Enrolled(enrolled) => {
@@ -126,22 +126,22 @@ impl Ledger {
                     stream.prepares_outside = enrolled.prepares_outside();
                     stream.is_retired = enrolled.is_retired();
                 }
-                &Record::Trust(Trust { birth, term: Some(term) }) => {
+                Record::Trust(Trust { birth, term: Some(term) }) => {
                     self.trusted.insert(birth, term);
                 }
                 Record::Trust(withdrawal) => drop(self.trusted.remove(&withdrawal.birth)),
-                Record::Released(released) => self.held.release(released),
-                Record::News(row) => _ = self.news.merge(row),
-                Record::Witnesses(witnesses) => self.set_witnesses(witnesses),
-                Record::Restoring(restoring) => self.restore(restoring),
+                Record::Released(released) => self.held.release(&released),
+                Record::News(row) => _ = self.news.merge(&row),
+                Record::Witnesses(witnesses) => self.set_witnesses(&witnesses),
+                Record::Restoring(restoring) => self.restore(&restoring),
                 Record::Yielded(yielded) => self.copies.count_yield(&yielded.server),
-                Record::Adopted(adopted) => self.adopt(adopted),
+                Record::Adopted(adopted) => self.adopt(&adopted),
                 Record::Discarded(discarded) => self.copies.discard(&discarded.server),
-                Record::Importing(importing) => self.import(importing),
+                Record::Importing(importing) => self.import(&importing),
                 Record::Pledge(_) | Record::Ceiling(_) | Record::Cut(_) => {}
-                Record::Run(run) => self.watermarks.begin_run(run),
-                Record::Seen(mark) => self.watermarks.see(*mark),
-                Record::Loss(loss) => self.watermarks.note_loss(*loss),
+                Record::Run(run) => self.watermarks.begin_run(&run),
+                Record::Seen(mark) => self.watermarks.see(mark),
+                Record::Loss(loss) => self.watermarks.note_loss(loss),
                 Record::LossesAccepted(_) => self.watermarks.accept_losses(),
             }
         }
@@ -320,7 +320,7 @@ impl Ledger {
         held.iter().filter(|it| it.host < first).for_each(|it| self.held.insert(it.clone()));
     }
 
-    fn append(&mut self, data: &Data) {
+    fn append(&mut self, data: Data) {
         let stream = self.streams.get_or_default(&data.server);
         stream.next = data.lsn.saturating_add(1);
         if let Some(last) = stream.terms.last_entry().filter(|last| *last.get() == self.term) {
@@ -332,7 +332,7 @@ impl Ledger {
             stream.aborted.insert(data.lsn);
         } else if let Some(txn) = data.txn.filter(|_| !data.is_committed()) {
             let records = &mut self.open.entry(txn).or_default().records;
-            records.entry(data.server.clone()).or_default().push_back(data.lsn);
+            records.entry(data.server).or_default().push_back(data.lsn);
         }
     }
 
@@ -341,10 +341,10 @@ impl Ledger {
         self.streams.get_or_insert_with(server, || empty).restoring = source;
     }
 
-    fn prepare(&mut self, prepared: &Prepared) {
+    fn prepare(&mut self, prepared: Prepared) {
         let open = self.open.entry(prepared.txn).or_default();
         open.prepared = true;
-        open.closed.extend(prepared.closed.iter().cloned());
+        open.closed.extend(prepared.closed);
         if let Some(name) = prepared.name {
             open.branch = Some(name.branch);
             self.ballots.insert(name);
@@ -394,14 +394,14 @@ impl Ledger {
     }
 
     /// In a later term a guardian may already have answered "aborted", so the decision is void.
-    fn decide(&mut self, &Decided { txn, ref parts, receipt }: &Decided) {
+    fn decide(&mut self, Decided { txn, parts, receipt }: Decided) {
         let committed = txn.term == self.term || planted!("commit-in-later-term");
         if committed {
             self.decisions.insert(txn.stamp());
             if let Some(sequence) = receipt {
                 self.decisions.insert(Stamp { term: txn.term, sequence });
             }
-            parts.iter().for_each(|part| self.held.insert(part.clone()));
+            parts.into_iter().for_each(|part| self.held.insert(part));
         }
         self.end(txn, committed);
     }

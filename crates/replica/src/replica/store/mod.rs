@@ -477,7 +477,7 @@ impl Store {
             }
             let records = batch.records.iter().flat_map(|frame| &frame.record);
             self.pin.note_entry(&self.ledger, entry.term, records.clone());
-            self.ledger.apply(entry.term, records.clone());
+            let mut forgets = false;
             for record in records {
                 match record {
                     Record::Data(data) => self.index.insert(data, location),
@@ -487,10 +487,14 @@ impl Store {
                         self.spares
                             .retain(|(name, lsn), _| *name != tail.server || *lsn >= tail.lsn);
                     }
-                    // Until the next snapshot the cleaner would take what was forgotten for live.
-                    Record::Forget(_) => self.measure_ledger(),
+                    Record::Forget(_) => forgets = true,
                     _ => {}
                 }
+            }
+            self.ledger.apply(entry.term, batch.records.into_iter().flat_map(|frame| frame.record));
+            if forgets {
+                // Until the next snapshot the cleaner would take what was forgotten for live.
+                self.measure_ledger();
             }
         }
         Ok(())

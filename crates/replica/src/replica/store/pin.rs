@@ -39,7 +39,7 @@ impl Pin {
             && let Some(count) = records.clone().position(|it| *it == Record::Cut(Cut { id }))
         {
             let mut at_cut = Box::new(ledger.clone());
-            at_cut.apply(term, records.take(count));
+            at_cut.apply(term, records.take(count).cloned());
             *self = Self::Held(at_cut);
         }
     }

@@ -64,7 +64,7 @@ fn a_save_that_a_crash_cut_short_hides_no_record_from_a_later_recovery() {
 #[test]
 fn a_tail_beyond_the_last_record_names_nothing() {
     let mut store = Store::default();
-    store.ledger.apply(1, &[Tail { server: "stock".into(), lsn: 5, kept_bytes: 0 }.into()]);
+    store.ledger.apply(1, [Tail { server: "stock".into(), lsn: 5, kept_bytes: 0 }.into()]);
     assert_eq!(store.named_bytes(), store.saved_bytes());
 }
 
