@@ -79,9 +79,13 @@ impl Participant {
             None if matches!(basis, Basis::Nothing | Basis::Waived) => {}
             None => cx.log.pledge(ballot.digest),
         }
-        if cx.log.open_of(self.txn.birth).nth(LOOKS_MAX).is_none() {
-            ballot.settled =
-                cx.log.settled(self.txn.birth).filter(|it| it.except.len() <= EXCEPTIONS_MAX);
+        let mut exceptions = 0;
+        let are_few = cx.log.open_of(self.txn.birth).enumerate().all(|(looks, (_, open))| {
+            exceptions += usize::from(open.prepared);
+            looks < LOOKS_MAX && exceptions <= EXCEPTIONS_MAX
+        });
+        if are_few {
+            ballot.settled = cx.log.settled(self.txn.birth);
         }
     }
 
