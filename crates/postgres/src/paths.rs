@@ -66,23 +66,33 @@ pub fn schemas_in(path: &str) -> Vec<String> {
 
 /// The names that a text may use as types: in a cast, or in a function's declarations.
 pub fn types_in(text: &str) -> BTreeSet<String> {
-    let lexemes = Vec::from_iter(lex(text));
-    let is_name = |it: &Lexeme| matches!(it.kind, Kind::Word | Kind::QuotedName);
-    let is_at =
-        |place: usize, words: &[&str]| lexemes.get(place).is_some_and(|it| it.is_any(words));
+    let has =
+        |word: &[u8]| text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
     let (mut found, mut is_declaring) = (BTreeSet::new(), false);
-    for (place, lexeme) in lexemes.iter().enumerate().filter(|it| is_name(it.1)) {
-        is_declaring = lexeme.is("declare") || is_declaring && !lexeme.is("begin");
-        let mut first = place;
-        while first >= 2 && is_at(first - 1, &["."]) {
-            first -= 2;
+    // A text may have megabytes, and no other statement runs meanwhile.
+    if !(text.contains("::") || has(b"cast") || has(b"declare")) {
+        return found;
+    }
+    // What came before the name in hand, and before its schema.
+    let (mut before, mut lexemes) = (None::<Lexeme>, lex(text).peekable());
+    while let Some(lexeme) = lexemes.next() {
+        if lexeme.is(".") {
+            continue;
         }
-        let follows = |word| first > 0 && is_at(first - 1, &[word]);
-        if follows("::")
-            || follows("as") && is_at(place + 1, &[")", "[", "array"])
-            || is_declaring && !(lexeme.is("declare") || follows("declare") || follows(";"))
+        let is_name = matches!(lexeme.kind, Kind::Word | Kind::QuotedName);
+        let follows = |words: &[&str]| before.is_some_and(|it| it.is_any(words));
+        let mut precedes = |words: &[&str]| lexemes.peek().is_some_and(|it| it.is_any(words));
+        is_declaring &= !lexeme.is("begin");
+        if is_name
+            && (follows(&["::"])
+                || follows(&["as"]) && precedes(&[")", "[", "array"])
+                || is_declaring && !follows(&["declare", ";"]))
         {
             found.insert(lexeme.name().into_owned());
+        }
+        is_declaring |= lexeme.is("declare");
+        if !(is_name && precedes(&["."])) {
+            before = Some(lexeme);
         }
     }
     found
