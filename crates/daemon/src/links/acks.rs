@@ -6,8 +6,9 @@
 //! connection was heard, when that wait is over, it is told again to hold back.
 //!
 //! Linux also acknowledges at once when a read empties the socket, and two small segments have come
-//! since it last sent any. Most messages to and from guardians have no answer on their own link, so
-//! that would add a packet to every third. The second and third are therefore only [peeked](Unanswered) at.
+//! since it last sent any, or one while it expects no answer. Most messages to and from guardians have
+//! no answer on their own link, and a busy host finds several at each read. So a link is only
+//! [peeked](Unanswered) at, and is emptied when an acknowledgement is wanted.
 
 use std::{
     io::{self, Read},
@@ -26,8 +27,11 @@ const PERIOD: Duration = Duration::from_millis(50);
 
 /// So many segments are acknowledged at once. A sender's congestion window may be no larger, and it would then stall.
 const SEGMENTS_MAX: usize = 4;
-/// Less than this stays in a socket, so that its receive window stays open.
+/// Less than this stays in a socket, so that its receive window stays open. Each segment may take a page there.
 const PEEKED_BYTES_MAX: usize = 2 << 10;
+const PEEKED_SEGMENTS_MAX: usize = 8;
+/// A socket that holds so much is emptied, since more may be behind it.
+const PEEK_BYTES: usize = 2 * PEEKED_BYTES_MAX;
 
 /// It needs no timer: a daemon that takes no turns has no packets worth saving.
 #[derive(Default)]
@@ -63,6 +67,7 @@ pub struct Unanswered {
     segments: usize,
     /// These have been handed on, and are still at the front of the socket.
     peeked_bytes: usize,
+    peeked_segments: usize,
 }
 
 impl Unanswered {
@@ -75,16 +80,27 @@ impl Unanswered {
         poller: &Poller,
         mut take: impl FnMut(&[u8]) -> io::Result<usize>,
     ) -> io::Result<()> {
-        if (1..SEGMENTS_MAX - 1).contains(&self.segments) && !event.is_read_closed() {
-            let bytes = stream.peek(&mut scratch[..PEEKED_BYTES_MAX])?;
-            self.segments += take(&bytes[mem::replace(&mut self.peeked_bytes, bytes.len())..])?;
-            if self.segments < SEGMENTS_MAX && self.peeked_bytes < PEEKED_BYTES_MAX {
-                return Ok(());
+        if self.segments < SEGMENTS_MAX - 1 && !event.is_read_closed() {
+            let bytes = stream.peek(&mut scratch[..PEEK_BYTES])?;
+            let segments = take(&bytes[mem::replace(&mut self.peeked_bytes, bytes.len())..])?;
+            self.segments += segments;
+            self.peeked_segments += segments;
+            if self.segments < SEGMENTS_MAX && self.peeked_bytes < PEEK_BYTES {
+                return self.make_room(stream, scratch);
             }
         }
         let bytes = stream.read(event, scratch, poller)?;
-        let segments = self.segments + take(&bytes[mem::take(&mut self.peeked_bytes)..])?;
-        self.segments = usize::from(segments == 1);
+        let Self { segments, peeked_bytes, .. } = mem::take(self);
+        self.segments = usize::from(segments + take(&bytes[peeked_bytes..])? == 1);
+        Ok(())
+    }
+
+    /// If much has been peeked at, takes it out of the socket, all but the last byte.
+    fn make_room(&mut self, stream: &Stream, scratch: &mut [u8]) -> io::Result<()> {
+        if self.peeked_bytes >= PEEKED_BYTES_MAX || self.peeked_segments >= PEEKED_SEGMENTS_MAX {
+            (&*stream.socket).read_exact(&mut scratch[..self.peeked_bytes - 1])?;
+            (self.peeked_bytes, self.peeked_segments) = (1, 1);
+        }
         Ok(())
     }
 
@@ -154,22 +170,36 @@ mod tests {
     }
 
     #[test]
-    fn the_socket_is_emptied_only_after_the_first_and_the_fourth_segment_without_an_answer() {
+    fn the_socket_is_emptied_only_after_the_fourth_segment_without_an_answer() {
         let mut ends = Ends::new();
         assert_eq!(
             [1, 2, 3, 4, 5, 6].map(|it| ends.pass(&[it])),
-            [true, false, false, true, true, false]
+            [false, false, false, true, false, false]
         );
         ends.unanswered.note_answered();
-        assert_eq!([7, 8].map(|it| ends.pass(&[it])), [true, false]);
+        assert_eq!([7, 8, 9, 10].map(|it| ends.pass(&[it])), [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_socket_whose_segments_are_all_answered_is_never_emptied_and_never_holds_much() {
+        for len in [1, 700] {
+            let mut ends = Ends::new();
+            for _ in 0..100 {
+                assert!(!ends.pass(&vec![7; len]));
+                ends.unanswered.note_answered();
+                let held = ends.near.peek(&mut ends.turn.scratch).unwrap().len();
+                assert!(held < PEEKED_BYTES_MAX.min(PEEKED_SEGMENTS_MAX * len), "{held}");
+            }
+        }
     }
 
     #[test]
     fn each_byte_is_handed_on_once_amid_answers_silences_and_large_segments() {
         let (mut ends, mut rng) = (Ends::new(), SmallRng::seed_from_u64(1));
         for _ in 0..2000 {
-            let len =
-                [1, 300, PEEKED_BYTES_MAX - 1, PEEKED_BYTES_MAX, 9000][rng.random_range(0..5)];
+            let lens =
+                [1, 300, PEEKED_BYTES_MAX - 1, PEEKED_BYTES_MAX, PEEK_BYTES - 1, PEEK_BYTES, 9000];
+            let len = lens[rng.random_range(0..lens.len())];
             ends.pass(&Vec::from_iter((0..len).map(|_| rng.random::<u8>())));
             match rng.random_range(0..8) {
                 0 => ends.unanswered.note_answered(),
@@ -182,7 +212,7 @@ mod tests {
     #[test]
     fn the_end_of_a_connection_is_seen_behind_what_was_only_peeked_at() {
         let mut ends = Ends::new();
-        assert_eq!([1, 2].map(|it| ends.pass(&[it])), [true, false]);
+        assert_eq!([1, 2].map(|it| ends.pass(&[it])), [false, false]);
         ends.far.shutdown(std::net::Shutdown::Both).unwrap();
         assert_eq!(ends.read(1).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
     }
