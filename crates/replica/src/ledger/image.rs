@@ -22,8 +22,8 @@ impl Ledger {
             bytes: stream.bytes,
             kept_bytes: stream.kept_bytes,
             aborted: stream.aborted.iter().copied().collect(),
-            term_ends: stream.terms.keys().copied().collect(),
-            terms: stream.terms.values().copied().collect(),
+            term_ends: stream.terms.entries().iter().map(|&(end, _)| end).collect(),
+            terms: stream.terms.entries().iter().map(|&(_, term)| term).collect(),
             coordinator_log: stream.coordinator_log.then_some(true),
             restoring: stream.restoring,
             shift: Some(stream.shift).filter(|&it| it > 0),
@@ -38,9 +38,10 @@ impl Ledger {
             branch: open.branch,
             records: open
                 .records
+                .entries()
                 .iter()
                 .flat_map(|(server, lsns)| {
-                    lsns.iter().map(|&lsn| RecordName { server: server.clone(), lsn })
+                    lsns.iter().map(|&lsn| RecordName { server: server.to_string(), lsn })
                 })
                 .collect(),
             closed: open.closed.iter().cloned().collect(),
@@ -104,7 +105,7 @@ impl Ledger {
                     ..Open::default()
                 };
                 for RecordName { server, lsn } in records {
-                    open.records.entry(server).or_default().push_back(lsn);
+                    open.records.get_or_default(server.into()).push(lsn);
                 }
                 (txn, open)
             });

@@ -11,6 +11,7 @@ mod by_server;
 mod copies;
 mod cut;
 mod decisions;
+mod few;
 mod held;
 mod image;
 mod imports;
@@ -18,7 +19,7 @@ mod news;
 mod settlement;
 mod watermarks;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{
     HostId, Lsn, Outcome, Stamp, TxnId,
@@ -27,6 +28,8 @@ use amalgam_wire::{
         Trust, Voided, Witnesses,
     },
 };
+use smallvec::SmallVec;
+use smol_str::SmolStr;
 
 pub use self::{
     ballots::Ballots,
@@ -34,6 +37,7 @@ pub use self::{
     copies::Copies,
     cut::Ledgers,
     decisions::Decisions,
+    few::Few,
     held::Held,
     news::News,
     settlement::Settlement,
@@ -54,7 +58,7 @@ pub struct Stream {
     /// Those whose transactions aborted.
     pub aborted: BTreeSet<Lsn>,
     /// Each term in which some of them were logged, by the last of those.
-    pub terms: BTreeMap<Lsn, u64>,
+    pub terms: Few<Lsn, u64>,
     /// The server used the coordinator log when it last attached, so other hosts may hold more.
     pub coordinator_log: bool,
     /// It kept state outside the log then, and marked the cuts of backups there.
@@ -79,7 +83,7 @@ pub struct Open {
     /// The branch that voted. Formats before 8 do not say.
     pub branch: Option<Stamp>,
     /// What it wrote at each server, in order. Of those that a tail has passed, at most the last is kept.
-    pub records: BTreeMap<String, VecDeque<Lsn>>,
+    pub records: Few<SmolStr, SmallVec<[Lsn; 2]>>,
     /// The servers that must not start again until it has ended.
     pub closed: BTreeSet<String>,
 }
@@ -184,8 +188,8 @@ impl Ledger {
     /// that was never committed may have had the same name, but not in the same term.
     pub fn names(&self, data: &Data, term: u64) -> bool {
         let stream = self.stream(&data.server).filter(|stream| stream.tail <= data.lsn);
-        let logged_in = stream.and_then(|stream| stream.terms.range(data.lsn..).next());
-        logged_in.is_some_and(|(_, &logged_in)| {
+        let logged_in = stream.and_then(|stream| stream.terms.entries_from(&data.lsn).first());
+        logged_in.is_some_and(|&(_, logged_in)| {
             logged_in == term || planted!("namesake-is-kept") && logged_in > term
         })
     }
@@ -194,9 +198,9 @@ impl Ledger {
     pub fn extends(&self, earlier: &Self) -> bool {
         let goes_on = |(server, old): (&String, &Stream)| {
             self.stream(server).is_some_and(|new| {
-                let term_of = |lsn| new.terms.range(lsn..).next().map(|(_, term)| term);
-                let mut kept = old.terms.range(new.tail..);
-                old.next <= new.next && kept.all(|(&lsn, term)| term_of(lsn) == Some(term))
+                let term_of = |lsn| new.terms.entries_from(lsn).first().map(|(_, term)| term);
+                let mut kept = old.terms.entries_from(&new.tail).iter();
+                old.next <= new.next && kept.all(|(lsn, term)| term_of(lsn) == Some(term))
             })
         };
         earlier.term <= self.term
@@ -323,16 +327,14 @@ impl Ledger {
     fn append(&mut self, data: Data) {
         let stream = self.streams.get_or_default(&data.server);
         stream.next = data.lsn.saturating_add(1);
-        if let Some(last) = stream.terms.last_entry().filter(|last| *last.get() == self.term) {
-            last.remove();
-        }
-        stream.terms.insert(data.lsn, self.term);
+        stream.terms.remove_last_if(|&term| term == self.term);
+        *stream.terms.get_or_default(data.lsn) = self.term;
         stream.bytes = stream.bytes.saturating_add(data.data.len() as u64);
         if data.void {
             stream.aborted.insert(data.lsn);
         } else if let Some(txn) = data.txn.filter(|_| !data.is_committed()) {
             let records = &mut self.open.entry(txn).or_default().records;
-            records.entry(data.server).or_default().push_back(data.lsn);
+            records.get_or_default(data.server.into()).push(data.lsn);
         }
     }
 
@@ -356,10 +358,10 @@ impl Ledger {
     }
 
     fn void(&mut self, Voided { txn, server, from }: &Voided) {
-        let lsns = self.open.get_mut(txn).and_then(|open| open.records.get_mut(server));
+        let lsns = self.open.get_mut(txn).and_then(|open| open.records.get_mut(server.as_str()));
         if let Some((lsns, stream)) = lsns.zip(self.streams.get_mut(server)) {
-            let voided = lsns.split_off(lsns.partition_point(|lsn| lsn < from));
-            stream.aborted.extend(voided.into_iter().filter(|&lsn| lsn >= stream.tail));
+            let voided = lsns.drain(lsns.partition_point(|lsn| lsn < from)..);
+            stream.aborted.extend(voided.filter(|&lsn| lsn >= stream.tail));
         }
     }
 
@@ -381,12 +383,11 @@ impl Ledger {
         stream.bytes = tail.kept_bytes;
         stream.kept_bytes = tail.kept_bytes;
         stream.aborted = stream.aborted.split_off(&tail.lsn);
-        stream.terms = stream.terms.split_off(&tail.lsn);
+        stream.terms.remove_below(&tail.lsn);
         // No tail should pass these. But a server's limit counts only from there on, so they must not pile up.
-        for lsns in self.open.values_mut().filter_map(|open| open.records.get_mut(&tail.server)) {
-            while lsns.len() > 1 && lsns[0] < tail.lsn {
-                lsns.pop_front();
-            }
+        for lsns in self.open.values_mut().filter_map(|open| open.records.get_mut(&*tail.server)) {
+            let passed = lsns.iter().take_while(|&&lsn| lsn < tail.lsn).count();
+            lsns.drain(..passed.min(lsns.len().saturating_sub(1)));
             if lsns.capacity() > 4 * lsns.len() {
                 lsns.shrink_to_fit();
             }
@@ -411,9 +412,9 @@ impl Ledger {
         if committed {
             return;
         }
-        for (server, lsns) in open.records {
-            if let Some(stream) = self.streams.get_mut(&server) {
-                stream.aborted.extend(lsns.into_iter().filter(|&lsn| lsn >= stream.tail));
+        for (server, lsns) in open.records.entries() {
+            if let Some(stream) = self.streams.get_mut(server) {
+                stream.aborted.extend(lsns.iter().filter(|&&lsn| lsn >= stream.tail));
             }
         }
     }

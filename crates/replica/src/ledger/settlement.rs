@@ -9,7 +9,7 @@ use amalgam_wire::{
     record::{Data, Part},
 };
 
-use super::{Ledger, Open, Stream};
+use super::{Few, Ledger, Open, Stream};
 
 /// What its host's own recovery would make of one server's records.
 #[derive(Debug, Default, PartialEq)]
@@ -94,7 +94,7 @@ impl Ledger {
 
     /// The hosts that may count a vote of this server whose end the log lacks. Without a gap it shows every such vote.
     pub fn unsettled_births(&self, server: &str) -> BTreeSet<HostId> {
-        let names_it = |it: &Open| it.records.contains_key(server) || it.closed.contains(server);
+        let names_it = |it: &Open| it.records.get(server).is_some() || it.closed.contains(server);
         let logged = self.open.iter().filter(|(_, it)| names_it(it)).map(|(txn, _)| txn.birth);
         let known = self.news.hosts().chain(self.trusted.keys().copied());
         known.filter(|_| self.has_gap()).chain(logged).collect()
@@ -104,10 +104,10 @@ impl Ledger {
     /// records, which has no bound.
     pub fn excerpt(&self, server: &str) -> Self {
         let trimmed =
-            |it: &Stream| Stream { aborted: BTreeSet::new(), terms: BTreeMap::new(), ..*it };
+            |it: &Stream| Stream { aborted: BTreeSet::new(), terms: Few::default(), ..*it };
         let stream = self.stream(server).map(trimmed).unwrap_or_default();
         let open = self.writers(server).map(|(txn, open, first)| {
-            let records = [(server.into(), [first].into())].into();
+            let records = Few::from_iter([(server.into(), [first][..].into())]);
             (txn, Open { records, closed: BTreeSet::new(), ..*open })
         });
         Self {
@@ -124,6 +124,6 @@ impl Ledger {
     /// The open transactions that have records of this server, each with the first of those.
     fn writers(&self, server: &str) -> impl Iterator<Item = (TxnId, &Open, Lsn)> {
         (self.open.iter())
-            .filter_map(move |(&txn, open)| Some((txn, open, *open.records.get(server)?.front()?)))
+            .filter_map(move |(&txn, open)| Some((txn, open, *open.records.get(server)?.first()?)))
     }
 }

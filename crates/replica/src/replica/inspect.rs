@@ -94,9 +94,9 @@ fn streams(ledger: &Ledger) -> Vec<Stream> {
         .collect();
     let mut lowest = vec![u64::MAX; streams.len()];
     for (&txn, open) in ledger.open() {
-        for (server, lsns) in &open.records {
-            if let Ok(at) = streams.binary_search_by(|stream| stream.server.cmp(server))
-                && let Some(&lsn) = lsns.front()
+        for (server, lsns) in open.records.entries() {
+            if let Ok(at) = streams.binary_search_by(|stream| stream.server.as_str().cmp(server))
+                && let Some(&lsn) = lsns.first()
                 && lsn < lowest[at]
             {
                 (lowest[at], streams[at].oldest_open) = (lsn, Some(txn));

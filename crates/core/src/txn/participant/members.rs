@@ -72,13 +72,14 @@ impl Members {
     /// Those that have records of a transaction which is in doubt, or that are closed for its sake.
     pub fn recovered(servers: &mut Servers, open: &Open) -> Self {
         let mut all = Self { strongest: Some(Vote::Recoverable), ..Self::default() };
-        for name in open.records.keys().chain(&open.closed) {
+        let writers = open.records.entries().iter().map(|(name, _)| name.as_str());
+        for name in writers.chain(open.closed.iter().map(String::as_str)) {
             let server = servers.intern(name);
             if !all.contains(server) {
                 let mut participant = Member::new(server, Style::TwoPhase);
                 participant.standing = Standing::Voted;
-                participant.first_lsn = open.records.get(name).and_then(|it| it.front().copied());
-                participant.last_lsn = open.records.get(name).and_then(|it| it.back().copied());
+                participant.first_lsn = open.records.get(name).and_then(|it| it.first().copied());
+                participant.last_lsn = open.records.get(name).and_then(|it| it.last().copied());
                 if open.closed.contains(name) {
                     participant.close(servers);
                 }

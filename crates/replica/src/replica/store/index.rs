@@ -80,8 +80,8 @@ impl Index {
     /// Of the records before this place, forgets those that this ledger had not come to by the end of this term.
     pub fn drop_beyond(&mut self, ledger: &Ledger, term: u64, place: Location) {
         for (server, slots) in self.streams.iter_mut() {
-            let terms = ledger.stream(server).into_iter().flat_map(|it| &it.terms);
-            let last = terms.filter(|&(_, &it)| it <= term).map(|(&lsn, _)| lsn).max();
+            let terms = ledger.stream(server).into_iter().flat_map(|it| it.terms.entries());
+            let last = terms.filter(|&&(_, it)| it <= term).map(|&(lsn, _)| lsn).max();
             let first = last.map_or(0, |lsn| lsn.saturating_add(1));
             self.live_bytes -= remove_if(server, slots, first..Lsn::MAX, |it| it < place);
         }
