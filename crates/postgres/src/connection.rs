@@ -371,6 +371,16 @@ impl Connection {
         self.check_file(rows.concat().first().and_then(|it| it.parse().ok()))
     }
 
+    /// The same with a check that is planned only once, since that costs more than a read by key. Code
+    /// may have deallocated it.
+    pub async fn checked_steps(&self, steps: &[Step<'_>]) -> Result<(), Trouble> {
+        let steps = [&[Step::Kept(&self.file_query, &[])], steps].concat();
+        let answer = promptly(self.raw.batch(&steps)).await?;
+        self.check_file(
+            answer.first_row().and_then(|row| str::from_utf8((*row.first()?)?).ok()?.parse().ok()),
+        )
+    }
+
     /// Whether it has the defaults that a new connection would get.
     pub fn is_up_to_date(&self) -> bool {
         self.era.0 == self.era.1.load(Relaxed)
@@ -475,16 +485,14 @@ impl Connection {
     /// role. And only a warning says that no standby has it.
     pub async fn prepare(&self, last: Step<'_>, gid: &str) -> Result<(), Trouble> {
         let prepare = format!("PREPARE TRANSACTION '{gid}'");
-        let mut steps = vec![Step::Kept(&self.file_query, &[])];
+        let mut steps = Vec::new();
         if self.role.is_some() || self.is_role_unknown.load(Relaxed) {
             steps.extend(BEFORE_PREPARE.map(|it| Step::Kept(it, &[])));
         }
         steps.extend([last, Step::Once(&prepare)]);
-        let answer = promptly(self.raw.batch(&steps)).await?;
+        self.checked_steps(&steps).await?;
         self.is_role_unknown.store(false, Relaxed);
-        self.check_file(
-            answer.first_row().and_then(|row| str::from_utf8((*row.first()?)?).ok()?.parse().ok()),
-        )
+        Ok(())
     }
 
     /// A statement that PostgreSQL has parsed on this connection.

@@ -257,14 +257,14 @@ impl Part {
             let older = locking.older_rows(query).await?;
             let done = match action {
                 Action::Run { locks_reads: true } => {
-                    Box::pin(locking.outlasting_suspects(locking.run(query))).await
+                    Box::pin(locking.outlasting_suspects(|| locking.run(query))).await
                 }
                 Action::Run { locks_reads: false } if !is_caught_up => {
-                    Box::pin(locking.outlasting_suspects(locking.run_beside_late_commits(query)))
+                    Box::pin(locking.outlasting_suspects(|| locking.run_beside_late_commits(query)))
                         .await
                 }
                 Action::Run { locks_reads: false } => {
-                    Box::pin(locking.outlasting_suspects(locking.run_unlocked(query))).await
+                    Box::pin(locking.outlasting_suspects(|| locking.run_unlocked(query))).await
                 }
                 Action::RunWithoutTables { is_unlisted } => {
                     Box::pin(locking.run_without_tables(query, is_unlisted)).await
@@ -464,13 +464,13 @@ impl Part {
             return Ok(Vote::ReadOnly);
         }
         if self.has_deferred() || effects.can_defer && !adapter.locks_reads {
-            self.attempt(adapter, self.check_at_vote(adapter, connection)).await?;
+            self.attempt(adapter, Box::pin(self.check_at_vote(adapter, connection))).await?;
             effects = self.attempt(adapter, self.effects(connection)).await?;
         }
         let mut tables = std::mem::take(&mut *lock(&self.written));
         if effects.may_change_catalog {
-            tables =
-                self.attempt(adapter, adapter.restores.changed_by(adapter, connection)).await?;
+            let changed = Box::pin(adapter.restores.changed_by(adapter, connection));
+            tables = self.attempt(adapter, changed).await?;
         }
         tables.extend(effects.written);
         let (gid, floor) = self.reserve(adapter);
@@ -625,15 +625,20 @@ impl Part {
     async fn let_go(&self, adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
         self.rows.let_go();
         let State { may_hide_code, may_hide_sql, has_writer, .. } = *lock(&self.state);
+        if !may_hide_code {
+            let script = if has_writer { LET_GO } else { "ROLLBACK" };
+            let steps = Vec::from_iter(script.split("; ").map(|it| Step::Kept(it, &[])));
+            connection.checked_steps(&steps).await?;
+            return connection.check_server();
+        }
         if !has_writer {
             // Only a commit lets SERIALIZABLE go on protecting what was read. Without an id it commits no change.
-            let must_commit =
-                may_hide_code && promptly(connection.value(IS_SERIALIZABLE_READ, &[])).await?;
+            let must_commit = promptly(connection.value(IS_SERIALIZABLE_READ, &[])).await?;
             promptly(connection.checked_script(if must_commit { LET_GO } else { "ROLLBACK" }))
                 .await?;
             return connection.check_server();
         }
-        if !may_hide_code || !effects::may_have_notified(connection, may_hide_sql).await? {
+        if !effects::may_have_notified(connection, may_hide_sql).await? {
             promptly(connection.checked_script(LET_GO)).await?;
             return connection.check_server();
         }

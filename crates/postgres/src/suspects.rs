@@ -56,12 +56,13 @@ fn living(suspects: &[Weak<Part>]) -> Vec<Arc<Part>> {
 
 impl Locking<'_> {
     /// Runs a statement, and then waits for those whom the detector has been told that it waits for.
-    pub async fn outlasting_suspects<T>(
+    /// Its future is large, and one that is passed in would take twice the room.
+    pub async fn outlasting_suspects<T, F: Future<Output = Result<T, Trouble>>>(
         &self,
-        run: impl Future<Output = Result<T, Trouble>>,
+        run: impl FnOnce() -> F,
     ) -> Result<T, Trouble> {
         *lock(&self.part.rows.suspects) = Some(Vec::new());
-        let done = run.await;
+        let done = run().await;
         let suspects = lock(&self.part.rows.suspects).take().unwrap_or_default();
         if done.is_ok() && !suspects.is_empty() {
             let blockers = || Vec::from_iter(living(&suspects).iter().map(|it| it.txn.id()));

@@ -149,7 +149,7 @@ async fn run<S: Server>(
                             tables.forget(id, None);
                         }
                     };
-                    let vote = || server.vote(txn.clone()).inspect(forget_reader);
+                    let vote = || Box::pin(server.vote(txn.clone())).inspect(forget_reader);
                     handlers.vote(txn.clone(), vote, waits.admit(&txn));
                 }
                 Notice::Interrupt(interrupt) => handlers.stop(interrupt.txn),
@@ -199,7 +199,7 @@ async fn escalate(
     reply: impl Future<Output = Result<Bytes>>,
 ) -> Result<Bytes> {
     match reply.await {
-        Err(Error::Rejected(why)) if !is_stateless && !server.may_reject(txn).await => {
+        Err(Error::Rejected(why)) if !is_stateless && !Box::pin(server.may_reject(txn)).await => {
             Err(Error::veto(why))
         }
         other => other,
