@@ -13,6 +13,8 @@ T = TypeVar("T")
 
 def finished(name: str, result: T) -> T:
     """Passes on what a plain function has returned, unless that is work which has yet to run."""
+    if type(result) in (bytes, str):
+        return result
     if inspect.iscoroutine(result):
         result.close()
         raise TypeError(f"`{name}` returned a coroutine, which nothing here would await")

@@ -1,8 +1,8 @@
 """Calls, as owners and servers alike make them."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any, NoReturn, ParamSpec, Self, TypeVar, cast, overload
 
@@ -47,18 +47,32 @@ _NAME_BYTES_MAX = 128
 _sender: ContextVar[Flows | None] = ContextVar("amalgam_sender", default=None)
 
 
-@asynccontextmanager
-async def before_commit(deadline: float | None) -> AsyncIterator[None]:
-    """Until commit is asked for, a daemon that is lost or silent means an abort."""
-    try:
-        async with asyncio.timeout_at(deadline) as limit:
-            yield
-    except TimeoutError:
-        if not limit.expired():  # It is that of the application's own code.
-            raise
-        raise Timeout("its deadline passed") from None
-    except Disconnected as error:
-        raise Failure(str(error)) from None
+class before_commit:
+    """Until commit is asked for, a daemon that is lost or silent means an abort.
+
+    Every call enters it, and a class costs far less than an `asynccontextmanager`.
+    """
+
+    def __init__(
+        self, deadline: float | None, first: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
+        self._limit, self._first = asyncio.timeout_at(deadline), first
+
+    async def __aenter__(self) -> None:
+        if self._first:
+            await self._first()
+        await self._limit.__aenter__()
+
+    async def __aexit__(self, kind: Any, error: BaseException | None, traceback: Any) -> None:
+        try:
+            await self._limit.__aexit__(kind, error, traceback)
+        except TimeoutError as expiry:
+            error = expiry
+        # Any other is that of the application's own code.
+        if isinstance(error, TimeoutError) and self._limit.expired():
+            raise Timeout("its deadline passed") from None
+        if isinstance(error, Disconnected):
+            raise Failure(str(error)) from None
 
 
 def _give_up(sending: asyncio.Future[Any]) -> None:
@@ -314,11 +328,8 @@ class AsyncCaller(Credited):
         await self._close(token)
         return sending.result()
 
-    @asynccontextmanager
-    async def _in_time(self) -> AsyncIterator[None]:
-        await self._ensure_in_time()
-        async with before_commit(self._deadline):
-            yield
+    def _in_time(self) -> before_commit:
+        return before_commit(self._deadline, self._ensure_in_time)
 
     async def _ensure_in_time(self) -> None:
         """The daemon tells of a veto only when asked. It must not pass for a timeout."""
@@ -398,6 +409,10 @@ class AsyncCaller(Credited):
     async def _veto_unawaited(self) -> None:
         """Its work has returned. It must not commit without an operation that it asked for."""
         flows, operations = self._flows, self._operations
+        if flows.is_alone() and not operations.veto():
+            if veto := operations.veto_of_failed_task():
+                self._doom(veto)
+            return
         flows.excuse()
         await flows.await_threads()
         for _ in range(_CANCELLING_TURNS if operations.veto() or flows.veto_of_running() else 0):
@@ -412,13 +427,16 @@ class AsyncCaller(Credited):
             is_returned = isinstance(notice, local.Returned)
             if notice.result.HasField("rejected") if is_returned else isinstance(notice, Refused):
                 self._doom(Vetoed("a call was rejected, and nobody had waited for its result"))
-        if veto := self._flows.veto_of_stopped():
+        if not self._flows.is_alone() and (veto := self._flows.veto_of_stopped()):
             self._doom(veto)
 
     def _track(self, returned: asyncio.Future[Any], place: int) -> asyncio.Future[Any]:
+        def end(_: object) -> None:
+            self._flows.sender.end(self._flow or 0, place)
+            self._note_return(returned)
+
         self._outstanding.add(returned)
-        returned.add_done_callback(lambda _: self._flows.sender.end(self._flow or 0, place))
-        returned.add_done_callback(self._note_return)
+        returned.add_done_callback(end)
         return returned
 
     def _note_return(self, returned: asyncio.Future[Any]) -> None:
@@ -459,7 +477,7 @@ class AsyncCaller(Credited):
             raise Refused(f"the time for work in {self._txn} is over")
         if self._abort:
             raise self._abort
-        self._operations.watch(asyncio.current_task())
+        self._operations.watch(asyncio.current_task(self._link.loop))
         if _sender.get() is self._flows:
             raise Refused(
                 "a request must be complete before it gets its token: "

@@ -102,6 +102,10 @@ class Flows:
             helper.note_change()
         return helper
 
+    def is_alone(self) -> bool:
+        """Whether the owner or handler has no helper to answer for."""
+        return not self._helpers
+
     def excuse(self) -> None:
         """What is running says that its work is complete."""
         if self._helpers and (work := runner()):

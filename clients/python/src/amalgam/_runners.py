@@ -24,8 +24,8 @@ _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENE
 
 def runner() -> Runner | None:
     """None in a callback of an event loop."""
-    if asyncio._get_running_loop():
-        return asyncio.current_task()
+    if loop := asyncio._get_running_loop():
+        return asyncio.current_task(loop)
     frame = sys._getframe()
     while (outer := frame.f_back) and _package_of(outer) not in _POOLS:
         frame = outer

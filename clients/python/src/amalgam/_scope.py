@@ -108,15 +108,20 @@ def borrowed(scope: Scope | None) -> Iterator[None]:
         _current.set(own)
 
 
-@contextmanager
-def entered(scope: Scope) -> Iterator[Scope]:
-    _watch()
-    _current.set(scope)
-    try:
-        yield scope
-    finally:
+class entered:
+    """Every handler enters one, and a class costs far less than a `contextmanager`."""
+
+    def __init__(self, scope: Scope) -> None:
+        self._scope = scope
+
+    def __enter__(self) -> Scope:
+        _watch()
+        _current.set(self._scope)
+        return self._scope
+
+    def __exit__(self, *_: object) -> None:
         # Blocks may end out of order, or in another context, so a token could not reset this.
-        scope.has_ended = True
+        self._scope.has_ended = True
         _current.set(_innermost_open(_current.get()))
 
 

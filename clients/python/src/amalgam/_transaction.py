@@ -2,10 +2,11 @@
 
 import asyncio
 import secrets
+from contextlib import nullcontext
 from typing import TYPE_CHECKING, Any
 
 from ._bridge import Bridge
-from ._caller import AsyncCaller
+from ._caller import AsyncCaller, before_commit
 from ._errors import (
     Disconnected,
     Error,
@@ -233,7 +234,9 @@ class AsyncTransaction(AsyncCaller):
         await self._veto_unawaited()
         self._recall_abandoned()
         if not self._abort:
-            async with self._in_time():
+            # A timer is dear, and mostly there is nothing to wait for.
+            await self._ensure_in_time()
+            async with before_commit(self._deadline) if self._outstanding else nullcontext():
                 await self._settle()
             self._veto_unheard()
         if self._ending:
