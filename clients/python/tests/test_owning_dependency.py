@@ -12,9 +12,13 @@ from cluster import ROOT
 from fastapi import Depends, FastAPI, Request
 from fastapi.middleware.gzip import GZipMiddleware
 from fastapi.responses import Response, StreamingResponse
-from helpers import once_async
+from helpers import once, once_async
+from starlette.applications import Starlette
+from starlette.middleware import Middleware
+from starlette.routing import Mount, Route
+from web_owners import order, owning
 
-from amalgam import AsyncHost, Vetoed
+from amalgam import AsyncHost, Conflict, Vetoed
 
 pytestmark = pytest.mark.anyio
 
@@ -156,3 +160,77 @@ async def test_a_middleware_commits_once_its_endpoint_has_a_whole_response(clust
         with pytest.raises(Vetoed, match="still running"):
             await client.post("http://shop/true")
         assert await once_async(host, 1, "inventory", "count tea") == "1"
+
+
+def retrying_shop(host, first_try):
+    """Its middleware runs the endpoint under `transact`, and the first try aborts."""
+    app, tries = FastAPI(), []
+
+    def retrying(inner):
+        return lambda scope, *ends: host.transact(lambda tx: inner(scope | {"tx": tx}, *ends))
+
+    app.add_middleware(retrying)
+
+    @app.post("/")
+    async def order(request: Request):
+        tries.append(tx := request.scope["tx"])
+        stock = await tx.call(1, "inventory", "add tea 1")
+        if len(tries) == 1:
+            abort = tx._doom(Conflict("as if it had met another"))
+            if first_try == "raises":
+                raise abort
+            return Response(status_code=first_try)
+        return Response(stock)
+
+    return httpx.AsyncClient(transport=httpx.ASGITransport(app, raise_app_exceptions=False))
+
+
+@pytest.mark.parametrize(
+    ("first_try", "answer", "stock"),
+    [("raises", (200, "1"), "1"), (200, (200, "1"), "1"), (409, (409, ""), "0")],
+)
+async def test_a_middleware_that_retries_answers_as_it_has_ended(cluster, first_try, answer, stock):
+    async with AsyncHost(cluster.socket(0)) as host, retrying_shop(host, first_try) as client:
+        response = await client.post("http://shop/")
+        assert (response.status_code, response.text) == answer
+        assert await once_async(host, 1, "inventory", "count tea") == stock
+
+
+@pytest.mark.parametrize("place", ["route", "mount of routes", "mount of FastAPI"])
+async def test_a_response_waits_for_the_middleware_of_a_route_or_a_mount(cluster, place):
+    async with AsyncHost(cluster.socket(0)) as host:
+        own, inner = [Middleware(owning, host)], FastAPI()
+        inner.get("/{fate}")(order)
+        route = {
+            "route": Route("/{fate}", order, middleware=own),
+            "mount of routes": Mount("", routes=inner.routes, middleware=own),
+            "mount of FastAPI": Mount("", inner, middleware=own),
+        }[place]
+        transport = httpx.ASGITransport(FastAPI(routes=[route]), raise_app_exceptions=False)
+        async with httpx.AsyncClient(transport=transport) as client:
+            assert (await client.get("http://shop/aborts")).status_code == 500
+            assert (await client.get("http://shop/commits")).text == "1"
+
+
+def test_under_uvicorn_a_response_waits_for_a_middleware_around_its_application(cluster, host):
+    url = cluster.uvicorn(0, "web_owners:app")
+    assert httpx.get(f"{url}/order/aborts", timeout=60, trust_env=False).status_code == 500
+    assert httpx.get(f"{url}/order/commits", timeout=60, trust_env=False).text == "1"
+    assert once(host, 1, "inventory", "count tea") == "1"
+
+
+class Stands(Exception):
+    """The bug has shown. Any other exception fails its test."""
+
+
+# Known issue: journal/bugs/unhooked-server-answers-before-its-commit.md
+@pytest.mark.xfail(raises=Stands, strict=True)
+async def test_under_any_server_a_response_waits_for_a_middleware_around_its_application(cluster):
+    async with AsyncHost(cluster.socket(0)) as host:
+        app = owning(Starlette(routes=[Route("/{fate}", order)]), host)
+        transport = httpx.ASGITransport(app, raise_app_exceptions=False)
+        async with httpx.AsyncClient(transport=transport) as client:
+            response = await client.get("http://shop/aborts")
+        assert await once_async(host, 1, "inventory", "count tea") == "0"
+        if response.is_success:
+            raise Stands

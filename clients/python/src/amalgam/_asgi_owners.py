@@ -2,7 +2,8 @@
 
 FastAPI ends a dependency only after the response, unless that has `scope="function"`. A plain ASGI
 middleware always ends after it. An owner has no middleware of ours, so this hooks into the
-frameworks as they are imported. It also gives an endpoint the scope of a `def` dependency.
+frameworks and uvicorn as they are imported. It also gives an endpoint the scope of a `def`
+dependency.
 """
 
 import functools
@@ -20,8 +21,8 @@ _Message = MutableMapping[str, Any]
 _Send = Callable[[_Message], Awaitable[None]]
 _App = Callable[[_Message, Any, _Send], Awaitable[None]]
 
-#: In a request's ASGI scope: the `_Response` outside all of its middleware.
-_OUTERMOST = "amalgam.response"
+#: In a request's ASGI scope: the `_Response` outside the middleware that it is passing.
+_ENCLOSING = "amalgam.response"
 
 
 class _Response:
@@ -34,6 +35,7 @@ class _Response:
         self._owners: list[Scope] = []
         self._held: list[_Message] = []
         self._bytes = 0
+        self._has_begun = False
 
     def note_owners(self) -> None:
         """The running code is within these blocks. Those of other tasks are no part of it."""
@@ -47,10 +49,13 @@ class _Response:
         if message["type"] == "http.response.start":
             if self._looks_at_sender:
                 self.note_owners()
-            # A middleware may answer anew, once it has caught the abort.
-            is_open = message["status"] < 400 and not all(it.has_ended for it in self._owners)
-            self._held, self._bytes = [message] if is_open else [], 0
-            if not is_open:
+            # A middleware may have caught an abort, and then answer anew or try again.
+            self._owners = [it for it in self._owners if not it.has_ended]
+            # The server refuses a second response, and must do so before that one's commit.
+            must_wait = message["status"] < 400 and self._owners and not self._has_begun
+            self._held, self._bytes = [message] if must_wait else [], 0
+            if not must_wait:
+                self._has_begun = True
                 await self._send(message)
         elif not self._held:
             await self._send(message)
@@ -94,48 +99,80 @@ def _hold_for_dependencies(routing: Any) -> None:
         def holding(scope: _Message, receive: Any, send: _Send) -> Awaitable[None]:
             return _Response(send, looks_at_sender=True).run(app, scope, receive)
 
+        _note_owners(request.scope)
         return wrap(holding if request.scope["type"] == "http" else app, request)
 
     routing.wrap_app_handling_exceptions = wrap_holding
 
 
+def _note_owners(scope: _Message) -> None:
+    """For a place that lies within middleware, and before any stream that begins a transaction."""
+    if response := scope.get(_ENCLOSING):
+        response.note_owners()
+
+
+def _holding(app: _App) -> _App:
+    """Holds for the middleware in `app`."""
+
+    async def holding(scope: _Message, receive: Any, send: _Send) -> None:
+        if scope["type"] != "http":
+            return await app(scope, receive, send)
+        _note_owners(scope)
+        outer, response = scope.get(_ENCLOSING), _Response(send, looks_at_sender=False)
+        scope[_ENCLOSING] = response
+        try:
+            await response.run(app, scope, receive)
+        finally:
+            scope[_ENCLOSING] = outer
+
+    return holding
+
+
+def _hold_for_wrappers(protocol: Any) -> None:
+    """Only the server lies outside a middleware that wraps the whole application."""
+    serve = protocol.RequestResponseCycle.run_asgi
+
+    @functools.wraps(serve)
+    async def serve_holding(self: Any, app: _App) -> None:
+        await serve(self, _holding(app))
+
+    protocol.RequestResponseCycle.run_asgi = serve_holding
+
+
 def _hold_for_middleware(errors: Any) -> None:
-    def around(app: _App) -> _App:
-        async def holding(scope: _Message, receive: Any, send: _Send) -> None:
-            if scope["type"] != "http":
-                return await app(scope, receive, send)
-            response = _Response(send, looks_at_sender=False)
-            scope[_OUTERMOST] = response
-            try:
-                await response.run(app, scope, receive)
-            finally:
-                scope.pop(_OUTERMOST, None)
-
-        return holding
-
     serve = errors.ServerErrorMiddleware.__call__
 
     @functools.wraps(serve)
     async def serve_holding(self: Any, scope: _Message, receive: Any, send: _Send) -> None:
         # Tracing libraries look for `app`, so it must stay as it is.
         twin = object.__new__(type(self))
-        vars(twin).update(vars(self), app=around(self.app))
+        vars(twin).update(vars(self), app=_holding(self.app))
         await serve(twin, scope, receive, send)
 
     errors.ServerErrorMiddleware.__call__ = serve_holding
 
 
 def _note_middleware(exceptions: Any) -> None:
-    """That class lies within all middleware, and before any stream that begins a transaction."""
+    """That class lies within an application's own middleware, also for a route of plain ASGI."""
     serve = exceptions.ExceptionMiddleware.__call__
 
     @functools.wraps(serve)
     async def serve_noting(self: Any, scope: _Message, receive: Any, send: _Send) -> None:
-        if response := scope.get(_OUTERMOST):
-            response.note_owners()
+        _note_owners(scope)
         await serve(self, scope, receive, send)
 
     exceptions.ExceptionMiddleware.__call__ = serve_noting
+
+
+def _note_route(routing: Any) -> None:
+    """A route, a router or a mount may have middleware of its own."""
+    wrap = routing.wrap_app_handling_exceptions
+
+    def wrap_noting(app: _App, request: Any) -> Any:
+        _note_owners(request.scope)
+        return wrap(app, request)
+
+    routing.wrap_app_handling_exceptions = wrap_noting
 
 
 def _lend_scopes(utils: Any) -> None:
@@ -162,6 +199,10 @@ _HOOKS = {
     "fastapi.routing": ("wrap_app_handling_exceptions", _hold_for_dependencies),
     "starlette.middleware.errors": ("ServerErrorMiddleware", _hold_for_middleware),
     "starlette.middleware.exceptions": ("ExceptionMiddleware", _note_middleware),
+    "starlette.routing": ("wrap_app_handling_exceptions", _note_route),
+} | {
+    f"uvicorn.protocols.http.{it}_impl": ("RequestResponseCycle", _hold_for_wrappers)
+    for it in ("h11", "httptools", "zttp", "zttp_h2")
 }
 
 
