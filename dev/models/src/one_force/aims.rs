@@ -4,7 +4,7 @@ use super::{
     env::{Dice, Odds},
     faults::Fault::{self, *},
     message::HostId,
-    scenario::{Hazard, Network, Scenario, Traits},
+    scenario::{Hazard, Naming, Network, Scenario, Traits},
     workload::Style,
 };
 
@@ -33,6 +33,7 @@ pub fn aim(scenario: &mut Scenario, members: usize, dice: &mut Dice) {
         at_second_decisions,
         at_forgotten_refusals,
         at_repeated_calls,
+        at_stale_calls,
         at_roots_log,
     ]);
     let aim = if members > 4 && dice.one_in(4) { at_witnesses_left_behind } else { aim };
@@ -307,9 +308,22 @@ fn at_repeated_calls(scenario: &mut Scenario, dice: &mut Dice) {
     at_rolled_back_readers(scenario, dice);
     scenario.hazards.clear();
     (scenario.network.send, scenario.rollback_ticks, scenario.nesting) = (5, &[100], 0);
+    scenario.naming = dice.pick(&[Naming::Never, Naming::Latest]);
     scenario.hosts[0] = Traits { abort: 400, begin: 15, owner_stall: 0, ..scenario.hosts[0] };
     add(scenario, 0, 20, &[&[WardRollback]], dice);
     add(scenario, 2, 60, &[&[Crash]], dice);
+}
+
+/// A root gives up a call that names a closed term. Its callee asks late, or the root is rolled back and renews it.
+fn at_stale_calls(scenario: &mut Scenario, dice: &mut Dice) {
+    at_rolled_back_readers(scenario, dice);
+    scenario.hazards.clear();
+    (scenario.naming, scenario.nesting, scenario.overlap) = (Naming::Earlier, 0, 0);
+    (scenario.network.stall, scenario.rollback_ticks) = (dice.pick(&[12, 40]), &[50, 100]);
+    scenario.hosts.iter_mut().for_each(|host| (host.route, host.quit) = (&[1, 2], 0));
+    scenario.hosts[0] = Traits { begin: 15, abort: 15, owner_stall: 0, ..scenario.hosts[0] };
+    scenario.hosts[2].misses_ends = true;
+    add(scenario, 0, 20, &[&[], &[WardRollback], &[WardRollback]], dice);
 }
 
 fn at_roots_log(scenario: &mut Scenario, dice: &mut Dice) {

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use super::{
-    caller::Caller,
+    caller::{Caller, Sent},
     env::{Env, Tick, narrate},
     history::{Access, HandlerView, Value},
-    message::{Ballots, Call, Digest, KEYS_PER_HOST, Lock, Reply, Request, TxnId},
+    message::{Ballots, Call, Digest, KEYS_PER_HOST, Lock, Reply, Request, Term, TxnId},
     news::Terms,
     participant::Branch,
     rules::Rule,
@@ -25,7 +25,7 @@ pub struct Handler {
     pub call: Rc<Call>,
     next: Step,
     wakes_at: Tick,
-    awaited: Option<Rc<Call>>,
+    awaited: Option<Sent>,
     accesses: Vec<Access>,
     below: Ballots,
 }
@@ -64,7 +64,13 @@ impl Handler {
     }
 
     pub fn awaits(&self, id: Digest) -> bool {
-        self.awaited.as_ref().is_some_and(|call| call.id == id)
+        self.awaited.as_ref().is_some_and(|sent| sent.call.id == id)
+    }
+
+    pub fn handle_stale(&mut self, id: Digest, term: Term, writer: &Writer, env: &mut Env) {
+        if self.awaits(id) && !self.is_stopped() {
+            self.awaited.iter_mut().for_each(|sent| sent.renew(term, writer, env));
+        }
     }
 
     pub fn into_result(self) -> Option<(Vec<Access>, Ballots)> {
@@ -98,11 +104,11 @@ impl Handler {
         let host = env.scenario.hosts[writer.host];
         match (self.next, &self.awaited) {
             (Step::Cancel, awaited) => {
-                awaited.iter().for_each(|call| caller.cancel(call, writer, env));
+                awaited.iter().for_each(|sent| caller.cancel(&sent.call, writer, env));
                 self.next = Step::Stopped;
             }
             // A stopped call ends only after its own calls have, or with the news that they may still run.
-            (Step::Stopped, Some(_)) => {
+            (Step::Stopped, Some(sent)) if !sent.is_covered(writer, env) => {
                 if env.dice.one_in(host.patience) {
                     writer.declare_dead(self.call.txn, Rule::HandlerPublishesGivingUp, env);
                     return Progress::Finished;
@@ -150,9 +156,9 @@ impl Handler {
             path,
             is_prepare: false,
         };
-        let call = caller.call(txn, writer.host, terms, request, writer, env);
-        branch.books.note_made(call.callee, call.id);
-        self.awaited = Some(call);
+        let sent = caller.call(txn, writer.host, terms, request, writer, env);
+        branch.books.note_made(sent.call.callee, sent.call.id);
+        self.awaited = Some(sent);
     }
 
     /// Reads a key under strict two-phase locking, and perhaps writes it. A timeout breaks deadlocks.

@@ -75,6 +75,7 @@ pub enum Event {
     RollbackFoundByFence,
     BallotRestored,
     LaterWorkUndone,
+    StaleCall,
 }
 
 pub type Counts = BTreeMap<Event, u64>;

@@ -1,13 +1,15 @@
 //! One running copy of a host. It joins the roots, the participant, the log's writer and the gap.
 
+use std::rc::Rc;
+
 use super::{
-    caller::Caller,
+    caller::{Caller, send_renewal},
     env::{Env, narrate},
     gap::{self, Gap},
     history::Event,
     ledger::Ledger,
     log::{Log, Position, Record},
-    message::{BallotId, Digest, HostId, Message, Packet, Reply, Term, TxnId},
+    message::{BallotId, Call, Digest, HostId, Message, Packet, Reply, Term, TxnId},
     news::News,
     participant::Participant,
     proofs::Proofs,
@@ -127,9 +129,12 @@ impl Host {
             Message::Forced { entry } => self.handle_proved(entry, env),
 
             Message::Call { call, run } if *run == self.replica.incarnation => {
-                let is_open = self.gap.is_none() || !env.has(Rule::NoCallsInGap);
-                self.participant.handle_call(call, is_open, writer, env);
+                self.handle_call(call, call.callee_term, env)
             }
+            Message::Renewed { call, term, run } if *run == self.replica.incarnation => {
+                self.handle_call(call, Some(*term), env)
+            }
+            Message::Stale { call, term } => self.handle_stale(call, *term, env),
             Message::Cancel(call) => self.participant.handle_cancel(call, writer, env),
             Message::Refused(call) => self.handle_return(*call, None, env),
             Message::Query { txn, from } => self.handle_query(*txn, *from, env),
@@ -153,7 +158,28 @@ impl Host {
             Message::ToGuardian { .. }
             | Message::Rejected { .. }
             | Message::Call { .. }
+            | Message::Renewed { .. }
             | Message::Evidence { .. } => {}
+        }
+    }
+
+    fn handle_call(&mut self, call: &Rc<Call>, named: Option<Term>, env: &mut Env) {
+        let term = self.writer.term;
+        if named.is_some_and(|it| it < term) && env.has(Rule::StaleCallWaitsForRenewal) {
+            return self.writer.send(call.caller, Message::Stale { call: call.clone(), term }, env);
+        }
+        let is_open = self.gap.is_none() || !env.has(Rule::NoCallsInGap);
+        self.participant.handle_call(call, is_open, &mut self.writer, env);
+    }
+
+    fn handle_stale(&mut self, call: &Rc<Call>, term: Term, env: &mut Env) {
+        env.history.count(Event::StaleCall);
+        self.participant.handle_stale(call.id, term, &self.writer, env);
+        self.roots
+            .iter_mut()
+            .for_each(|root| root.handle_stale(call.id, term, &mut self.writer, env));
+        if !env.has(Rule::OnlyAwaitedCallIsRenewed) {
+            send_renewal(call, term, &self.writer, env);
         }
     }
 

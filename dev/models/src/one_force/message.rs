@@ -68,6 +68,8 @@ pub struct Call {
     /// The caller's term, and a count of its calls.
     pub stamp: (Term, u32),
     pub terms: Terms,
+    /// The term in which the callee may run it. A caller of an earlier release names none.
+    pub callee_term: Option<Term>,
     pub request: Request,
 }
 
@@ -203,6 +205,17 @@ pub enum Message {
 
     Call {
         call: Rc<Call>,
+        run: Incarnation,
+    },
+    /// From a callee that is in a later term than the call names.
+    Stale {
+        call: Rc<Call>,
+        term: Term,
+    },
+    /// The call may run in that term.
+    Renewed {
+        call: Rc<Call>,
+        term: Term,
         run: Incarnation,
     },
     Cancel(Rc<Call>),

@@ -61,9 +61,13 @@ use self::{
 fn every_promise_holds_with_all_rules() {
     let findings = search(0..30_000, Rules::default(), 1);
     assert_eq!(findings.failures, []);
-    for event in
-        [Event::Commit, Event::BallotRestored, Event::RollbackFoundByFence, Event::LaterWorkUndone]
-    {
+    for event in [
+        Event::Commit,
+        Event::BallotRestored,
+        Event::RollbackFoundByFence,
+        Event::LaterWorkUndone,
+        Event::StaleCall,
+    ] {
         assert!(findings.counts.contains_key(&event), "no seed had a {event:?}");
     }
 }

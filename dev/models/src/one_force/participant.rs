@@ -13,7 +13,8 @@ use super::{
     history::{Event, Value},
     log::Record,
     message::{
-        Ballot, BallotId, Ballots, Call, Digest, KEYS_PER_HOST, Message, Reply, TxnId, Vote, Work,
+        Ballot, BallotId, Ballots, Call, Digest, KEYS_PER_HOST, Message, Reply, Term, TxnId, Vote,
+        Work,
     },
     news::Terms,
     rules::Rule,
@@ -95,6 +96,10 @@ impl Participant {
             branch.terms.add(writer.host, writer.term);
         }
         self.handlers.push(Handler::new(call.clone(), env));
+    }
+
+    pub fn handle_stale(&mut self, id: Digest, term: Term, writer: &Writer, env: &mut Env) {
+        self.handlers.iter_mut().for_each(|handler| handler.handle_stale(id, term, writer, env));
     }
 
     /// A cancel stops the handler, but frees no lock. If it overtakes its call, that never runs.

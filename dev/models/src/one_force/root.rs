@@ -1,14 +1,14 @@
 //! A transaction at its birth host: what its owner may be shown, and how it is decided.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::collections::BTreeSet;
 
 use super::{
     accounts::{Books, ROOT},
-    caller::Caller,
+    caller::{Caller, Sent},
     env::{Env, narrate},
     history::{Told, View},
     log::{Log, Record},
-    message::{BallotId, Ballots, Call, Digest, Message, Reply, Request, TxnId, Vote},
+    message::{BallotId, Ballots, Digest, Message, Reply, Request, Term, TxnId, Vote},
     news::{News, Terms},
     proofs::Proofs,
     rules::Rule,
@@ -49,7 +49,7 @@ enum Wait {
 
 #[derive(Clone)]
 struct RootCall {
-    call: Rc<Call>,
+    sent: Sent,
     state: CallState,
 }
 
@@ -85,7 +85,7 @@ impl Root {
         writer: &mut Writer,
         env: &mut Env,
     ) {
-        let Some(call) = self.calls.iter_mut().find(|call| call.call.id == id) else { return };
+        let Some(call) = self.calls.iter_mut().find(|call| call.sent.call.id == id) else { return };
         let CallState::Outstanding(news) = call.state else { return };
         call.state = CallState::Done;
         if matches!(self.phase, Phase::Decided { .. }) {
@@ -93,12 +93,29 @@ impl Root {
         }
         let Some(reply) = reply else { return self.abort(caller, writer, env) };
         call.state = CallState::Returned(reply.clone());
-        // The news may be of a restart, after which the callee can run a call a second time.
-        if news != writer.news && env.has(Rule::ReplyAfterNewsIsRecorded) {
+        // The news may be of a restart, after which the callee can run a call a second time. One that names a term
+        // would have been renewed.
+        let may_be_rerun = news != writer.news && call.sent.call.callee_term.is_none();
+        if may_be_rerun && env.has(Rule::ReplyAfterNewsIsRecorded) {
             self.record = Some(writer.write_for_proof(Record::Root(reply.ballot.id.checksum), env));
         }
         if !self.take_ballots(reply, env) && self.checks_accounts(env) {
             self.abort(caller, writer, env);
+        }
+    }
+
+    pub fn handle_stale(&mut self, id: Digest, term: Term, writer: &mut Writer, env: &mut Env) {
+        let is_it = |it: &&mut RootCall| {
+            it.sent.call.id == id && matches!(it.state, CallState::Outstanding(_))
+        };
+        if let Some(call) = self.calls.iter_mut().find(is_it)
+            && !matches!(self.phase, Phase::Decided { .. })
+        {
+            if env.has(Rule::RenewalIsRecorded) {
+                let digest = Digest::of((id, term));
+                self.record = Some(writer.write_for_proof(Record::Root(digest), env));
+            }
+            call.sent.renew(term, writer, env);
         }
     }
 
@@ -154,11 +171,11 @@ impl Root {
         true
     }
 
-    fn outstanding(&self) -> impl Iterator<Item = &Rc<Call>> {
+    fn outstanding(&self) -> impl Iterator<Item = &Sent> {
         self.calls
             .iter()
             .filter(|call| matches!(call.state, CallState::Outstanding(_)))
-            .map(|call| &call.call)
+            .map(|call| &call.sent)
     }
 
     fn balances(&self, env: &Env) -> bool {
@@ -195,10 +212,10 @@ impl Root {
         env: &mut Env,
     ) -> Digest {
         let terms = if env.has(Rule::CallCarriesTerms) { self.terms } else { Terms::of(self.txn) };
-        let call = caller.call(self.txn, ROOT, terms, request, writer, env);
-        let id = call.id;
-        self.books.note_made(call.callee, id);
-        self.calls.push(RootCall { call, state: CallState::Outstanding(writer.news) });
+        let sent = caller.call(self.txn, ROOT, terms, request, writer, env);
+        let id = sent.call.id;
+        self.books.note_made(sent.call.callee, id);
+        self.calls.push(RootCall { sent, state: CallState::Outstanding(writer.news) });
         id
     }
 
@@ -220,7 +237,7 @@ impl Root {
                     reply.accesses
                 );
                 self.view.accesses.extend(&reply.accesses);
-                self.view.shown.push(call.call.id);
+                self.view.shown.push(call.sent.call.id);
                 env.history.owner_views.push(self.view.clone());
                 call.state = CallState::Done;
                 return self.owner.think(env);
@@ -260,7 +277,7 @@ impl Root {
         if !env.has(Rule::OwnerHearsOfAbortOnceForced) {
             env.history.tell(&self.view, Told::Aborted, env.now);
         }
-        self.outstanding().for_each(|call| caller.cancel(call, writer, env));
+        self.outstanding().for_each(|sent| caller.cancel(&sent.call, writer, env));
     }
 
     /// Tells the owner and the branches, once the decision stands and no call can still be running.
@@ -277,7 +294,7 @@ impl Root {
         if !stands && env.has(Rule::RootAsksLedger) {
             (told, named) = (Told::Aborted, Vec::new());
         }
-        if self.outstanding().next().is_some() {
+        if self.outstanding().any(|sent| !sent.is_covered(writer, env)) {
             if !env.dice.one_in(env.scenario.hosts[writer.host].patience) {
                 return false;
             }
@@ -285,7 +302,7 @@ impl Root {
         }
         narrate!(env, "host {} tells the owner of {:?}: {told:?}", writer.host, self.txn);
         env.history.tell(&self.view, told, env.now);
-        let callees = self.calls.iter().map(|call| call.call.callee);
+        let callees = self.calls.iter().map(|call| call.sent.call.callee);
         for host in
             callees.chain(self.ballots.iter().map(|ballot| ballot.host)).collect::<BTreeSet<_>>()
         {

@@ -63,7 +63,7 @@ rules! {
     CallsAreRecorded,
     /// That holds for the calls of its first turn too.
     FirstCallsAreRecorded,
-    /// It also writes one for a reply, if any news has come since the call.
+    /// It also writes one for the reply to a call that names no term, if any news has come since the call.
     ReplyAfterNewsIsRecorded,
     /// It shows no reply while a branch has taken calls that their caller has not confirmed.
     Accounting,
@@ -132,6 +132,19 @@ rules! {
     CallCarriesTerms,
     /// A handler's call carries those of its branch.
     NestedCallCarriesTerms,
+
+    // Calls that name their callee's term.
+
+    /// A call is given up without a death only if the term that it names is closed.
+    OnlyClosedTermCoversCall,
+    /// A callee in a later term runs the call only after its caller has renewed it.
+    StaleCallWaitsForRenewal,
+    /// A caller renews only a call that it still waits for.
+    OnlyAwaitedCallIsRenewed,
+    /// From then on the call names the new term.
+    RenewalChangesTerm,
+    /// A root writes a record of a renewal, as it does of a call.
+    RenewalIsRecorded,
 
     // Custody.
 

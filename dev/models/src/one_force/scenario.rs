@@ -64,6 +64,14 @@ pub struct Hazard {
     pub is_aftershock: bool,
 }
 
+/// Which of its callee's terms a call names.
+#[derive(Clone, Copy, Debug)]
+pub enum Naming {
+    Never,
+    Latest,
+    Earlier,
+}
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub hosts: Vec<Traits>,
@@ -96,6 +104,7 @@ pub struct Scenario {
     /// An access of a mixed transaction writes.
     pub write: Odds,
     pub lock_timeout: Odds,
+    pub naming: Naming,
 }
 
 impl Scenario {
@@ -126,6 +135,7 @@ impl Scenario {
             overlap: dice.pick(&[0, 0, 1, 8]),
             write: dice.pick(&[1, 2, 4]),
             lock_timeout: dice.pick(&[12, 40]),
+            naming: dice.pick(&[Naming::Never, Naming::Latest, Naming::Latest, Naming::Earlier]),
         };
         scenario.draw_hazards(dice);
         if !dice.one_in(4) {

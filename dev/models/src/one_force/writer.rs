@@ -70,6 +70,7 @@ impl Writer {
                 | Message::Query { .. }
                 | Message::Settled { .. }
                 | Message::Refused(_)
+                | Message::Stale { .. }
         );
         if !env.is_cut(self.host, to, &message) {
             env.post(to, (!needs_no_news).then_some(self.news), message);
