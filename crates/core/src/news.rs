@@ -9,7 +9,8 @@
 //! Every message that can bring data or free a lock carries all the news that its receiver may lack, and a host
 //! logs news before any later record. So the commit that overwrites what a doomed transaction has read brings
 //! the news to each host before it brings the new value, and that host stops the transaction. This is the orphan
-//! detection of Argus. An ordinary abort makes no news.
+//! detection of Argus. An ordinary abort makes no news. A call that [names a closed term](terms) needs no death, and
+//! most other deaths are [rationed](ration).
 //!
 //! A message carries only what has [changed](changes) since the last one to the same host, and two digests. By
 //! those the receiver sees that it has missed an update. It then holds that sender's messages, and asks for all.
@@ -19,7 +20,9 @@
 //! receiver most likely has the same table. There the changes also go [packed](tape), since each crosses every link.
 
 mod changes;
+mod ration;
 mod tape;
+mod terms;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -38,7 +41,9 @@ use rustc_hash::FxHashMap;
 
 use self::{
     changes::Changes,
+    ration::Ration,
     tape::{Seen, Tape},
+    terms::OpenTerms,
 };
 use crate::{Config, Outbox, Time, ledger::News, relays, replica::Replicas};
 
@@ -75,6 +80,8 @@ pub(crate) struct Newsfeed {
     last_ledger: u64,
     held: BTreeMap<HostId, Held>,
     released: VecDeque<(HostId, Message)>,
+    pub open_terms: OpenTerms,
+    pub ration: Ration,
 }
 
 /// What the news has added since the host last stopped the transactions that it dooms.
@@ -217,6 +224,7 @@ impl Newsfeed {
         replicas: &mut Replicas,
         out: &mut Outbox,
     ) -> Option<Message> {
+        self.open_terms.note_message(from, &message);
         let is_informed = match message.news_mut().map(Option::take) {
             Some(update) => self.take(from, update.unwrap_or_default(), replicas),
             // These must not overtake the calls that they are about.

@@ -125,6 +125,8 @@ impl Outbox {
             Message::Call(_)
             | Message::Return(_)
             | Message::Probe(_)
+            | Message::AskRenewal(_)
+            | Message::Renewal(_)
             | Message::Redeem(_)
             | Message::Recalled(_)
             | Message::Dishonoured(_) => "messages_calls",

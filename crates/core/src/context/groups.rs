@@ -34,6 +34,11 @@ impl<'a> Groups<'a> {
         self.replicas.ledger(group)
     }
 
+    /// See [`Replicas::won_term`].
+    pub fn own_won_term(self) -> Option<u64> {
+        self.replicas.won_term()
+    }
+
     pub fn leads(self, group: HostId) -> bool {
         self.replicas.leads(group)
     }

@@ -338,6 +338,8 @@ impl Host {
                 }
             }
             Message::Probe(_)
+            | Message::AskRenewal(_)
+            | Message::Renewal(_)
             | Message::Redeem(_)
             | Message::Dishonoured(_)
             | Message::Recalled(_)

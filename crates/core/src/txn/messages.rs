@@ -47,6 +47,12 @@ impl Manager {
             }
             Message::Prove(prove) => self.shared.proofs.handle_prove(cx, from, prove),
             Message::Probe(probe) => self.handle_probe(cx, from, probe),
+            Message::AskRenewal(ask) => {
+                if let Some(&txn) = self.shared.calls.get(&ask.call.sequence) {
+                    self.step(cx, txn, |it, cx, shared| it.renew_call(cx, shared, from, ask));
+                }
+            }
+            Message::Renewal(renewal) => self.shared.held.renew(from, renewal),
             Message::Redeem(redeem) => self.handle_redeem(cx, from, redeem),
             Message::Recalled(news) => super::calls::listeners::tell(cx, from, news),
             Message::Dishonoured(refusal) => self.bearers.handle_dishonoured(cx, refusal.id),

@@ -80,11 +80,11 @@ fn it_still_lets_go_soon_after_the_birth_host_dies() {
 
 #[test]
 fn a_question_for_a_root_does_not_circle_between_hosts_that_are_each_others_superior() {
-    let mut stage = Stage::new(8);
+    let mut stage = Stage::with(8, |it| it.placement = it.placement.clone().with_protocol(12));
     stage.trust_vouchers();
     let (txn, _, [_, (leaf, inner)]) = wait_below(&mut stage, Style::Stateless);
-    // Host 4 loses its branch, and is called back before host 6 has heard of that. The call rests on
-    // no lock of its earlier term, by which it would notice.
+    // Host 4 loses its branch, and is called back before host 6 has heard of that. In that protocol the
+    // call rests on nothing of its earlier term, by which it would notice.
     stage.lose(|from, to, _| matches!((from, to), (0, 6) | (_, 0) | (4, 6)));
     stage.restart(4);
     let middle = stage.server(4, "s");

@@ -12,7 +12,7 @@ use amalgam_wire::{
 
 use crate::{
     restarts::{committed, end_doubts, one_store, one_store_on, start_store},
-    scene::{Cast, Scene, Servers},
+    scene::{Cast, HOSTS, Scene, Servers},
     stage::{Process, Stage},
 };
 
@@ -404,10 +404,12 @@ fn a_birth_host_drops_settled_parts_while_many_votes_are_open() {
 }
 
 /// The branch on host 4 has a vote from the old term, and a lock from the new one. No cancel arrives.
+/// In later protocols the voter's call would name the old term, and so stop the branch.
 #[test]
 fn a_handler_is_stopped_in_time_when_a_fence_frees_a_lock_of_the_new_term() {
     let cast = Cast { servers: Servers::Plain, is_warm: true, writes_y_first: false };
-    let mut scene = Scene::new(cast);
+    let stage = Stage::with(HOSTS, |it| it.placement = it.placement.clone().with_protocol(12));
+    let mut scene = Scene::on(stage, cast, 0);
     let (relay, voter) = (scene.stateless(2, "relay"), scene.stateless(4, "voter"));
     let call = scene.leave_call_in_hand(relay);
     scene.read(voter);

@@ -890,18 +890,24 @@ fn a_handlers_confirmation_fails_if_a_caller_above_it_has_forgotten_the_call() {
 /// The relay's host has restarted, and answers the root's probe. It knows nothing of the call that it had made.
 #[test]
 fn a_handler_is_stopped_in_time_when_its_caller_is_refused_without_a_proof() {
-    let cast = Cast { servers: Servers::Plain, is_warm: true, writes_y_first: false };
-    let mut scene = Scene::having_read_x(cast);
-    let relay = scene.stateless(2, "relay");
-    let call = scene.leave_call_in_hand(relay);
-    scene.start_call(scene.txn, relay, Some(call), scene.y);
-    scene.stage.lose(|_, _, it| {
+    // Only in the earlier protocol does the call name no term, so that it takes a death.
+    for protocol in [12, 13] {
+        let cast = Cast { servers: Servers::Plain, is_warm: true, writes_y_first: false };
+        let stage =
+            Stage::with(HOSTS, |it| it.placement = it.placement.clone().with_protocol(protocol));
+        let mut scene = Scene::on(stage, cast, 0);
+        scene.read(scene.x);
+        let relay = scene.stateless(2, "relay");
+        let call = scene.leave_call_in_hand(relay);
+        scene.start_call(scene.txn, relay, Some(call), scene.y);
+        scene.stage.lose(|_, _, it| {
         matches!(it, Message::Verdicts(it) if it.verdicts[0].outcome() == amalgam_wire::Outcome::Aborted)
     });
-    scene.stage.restart(2);
-    scene.wait_for_abort(scene.x);
-    scene.write();
-    scene.assert_stopped_in_time();
+        scene.stage.restart(2);
+        scene.wait_for_abort(scene.x);
+        scene.write();
+        scene.assert_stopped_in_time();
+    }
 }
 
 #[test]

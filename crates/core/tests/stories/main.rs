@@ -29,6 +29,7 @@ mod lines;
 mod log_limits;
 mod lost_calls;
 mod migration;
+mod named_terms;
 mod needless_waits;
 mod offers;
 mod old_copies;

@@ -16,7 +16,7 @@ fn warm(mut stage: Stage, host: HostId) -> (Stage, Process, Process) {
     (stage, owner, store)
 }
 
-fn is_append(message: &Message) -> bool {
+pub fn is_append(message: &Message) -> bool {
     matches!(message, Message::Replica(it) if matches!(it.body, Some(Body::Append(_))))
 }
 
@@ -150,9 +150,11 @@ fn a_host_confirms_no_entry_that_its_log_lacks() {
 }
 
 /// A callee that has restarted may have forgotten a cancel, which a root that was rolled back has forgotten too.
+/// In that protocol a call names no term of its callee.
 #[test]
 fn a_reply_waits_for_a_new_proof_of_its_root_if_news_came_during_the_call() {
-    let (mut stage, owner, store) = warm(Stage::new(12), 4);
+    let stage = Stage::with(12, |it| it.placement = it.placement.clone().with_protocol(12));
+    let (mut stage, owner, store) = warm(stage, 4);
     let (txn, other) = (stage.begin(owner), stage.owner(8));
     stage.send_call(owner, None, txn, store);
     let (doomed, plain) = (stage.begin(other), stage.server(4, "plain"));

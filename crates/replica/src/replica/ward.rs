@@ -208,6 +208,11 @@ impl Replicas {
         is_brief && !matches!(self.objection, Some(Standing::Inconsistent { .. }))
     }
 
+    /// The term in which this host leads its group. It is open in that a round trip and a force after the election.
+    pub fn won_term(&self) -> Option<u64> {
+        self.groups[OWN].won_term()
+    }
+
     /// Whether this host can commit.
     pub fn standing(&self) -> Standing {
         match (self.groups[OWN].standing(), &self.objection) {

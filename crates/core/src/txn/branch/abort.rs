@@ -5,7 +5,8 @@
 //! 3. The root forces the abort, and tells its owner. When its calls have returned too, it lets everybody go.
 //!
 //! So no handler outlives the locks that it relies on, and no rollback of the root can turn the abort into a commit.
-//! Whoever cannot wait for this declares the transaction dead, as [news](crate::news).
+//! Whoever cannot wait for this declares the transaction dead, as [news](crate::news). Nobody waits for a call that
+//! names a closed term of its callee, since that is news already.
 
 use std::time::Duration;
 
@@ -18,10 +19,13 @@ use super::{Branch, Role, State};
 use crate::{
     Time,
     context::TxnContext,
+    ledger::News,
+    peers::Health,
     txn::{
         calls::{Call, Callee, Caller},
         causes::{lost_its_part, not_open, unknown_cause},
         coordinator::{Guard, Release, Returns, owner::Owner},
+        recovery::inquiry,
         shared::Shared,
         stop::{Cause, Stop, Word},
     },
@@ -69,8 +73,12 @@ impl Branch {
     ) {
         self.note_cause(&abort);
         self.stop(cx, shared, abort, None, true);
-        if self.untrack(cx, shared, call.stamp.sequence).is_some() && !planted!("refusal-is-final")
-        {
+        if planted!("refusal-is-final") {
+            self.untrack(cx, shared, call.stamp.sequence);
+        }
+        self.drop_covered_calls(cx, shared);
+        if self.calls.get(call.stamp.sequence).is_some() && self.may_die(cx, Duration::ZERO) {
+            self.untrack(cx, shared, call.stamp.sequence);
             self.declare_dead(cx);
         }
         self.advance_abort(cx, shared);
@@ -257,17 +265,22 @@ impl Branch {
 
     /// Takes a stopped branch as far as the returns and the force so far allow.
     pub fn advance_abort(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
-        let State::Stopped(stop) = &self.state else { return };
-        if !shared.postponed.admit(self.txn) {
+        if !self.has_stopped() || !shared.postponed.admit(self.txn) {
             return;
         }
+        self.drop_covered_calls(cx, shared);
+        let State::Stopped(stop) = &self.state else { return };
         let (abort, waited) = (stop.abort().clone(), cx.now.since(stop.since()));
         let round_trip = cx.peers.answer_time().max(cx.peers.lull());
         let patience = (round_trip * PATIENCE_ROUND_TRIPS).clamp(PATIENCE_MIN, PATIENCE_MAX);
-        let is_hopeless = self.calls.hosts().any(|host| Some(host) == abort.lost_host);
+        // A host that has only lost a server, or its part, will still return.
+        let is_lost = |host| Some(host) == abort.lost_host && cx.peers.health(host) != Health::Fine;
+        let is_hopeless = self.calls.hosts().any(is_lost);
         let is_overdue =
             waited >= patience && !(self.awaits_cause(stop, cx.now) && self.expects_returns(cx));
-        if !self.calls.is_empty() && (is_overdue || is_hopeless) || planted!("cancel-not-awaited") {
+        if !self.calls.is_empty() && (is_overdue || is_hopeless) && self.may_die(cx, waited)
+            || planted!("cancel-not-awaited")
+        {
             cx.out.count("cancels_given_up");
             if !planted!("cancel-not-awaited") {
                 self.declare_dead(cx);
@@ -275,6 +288,12 @@ impl Branch {
             std::mem::take(&mut self.calls)
                 .into_iter()
                 .for_each(|it| self.end_call(cx, shared, &it, Some(&abort)));
+        }
+        // With no ration left, only the end of that host's term frees it soon.
+        if let Some(host) = self.calls.hosts().find(|&it| Some(it) == abort.lost_host)
+            && cx.peers.health(host) == Health::Down
+        {
+            inquiry::report(cx, host);
         }
         self.return_cancelled_calls(cx, shared, &abort);
         if self.is_root() {
@@ -289,12 +308,23 @@ impl Branch {
         if self.calls.is_empty()
             && !must_wait
             && (!self.participant.is_bound() || planted!("voter-aborts-alone"))
+            && (!self.participant.is_relied_on() || self.may_die(cx, waited))
         {
             if self.participant.is_relied_on() && !planted!("no-news-on-letting-go") {
                 self.declare_dead(cx);
             }
             shared.left.insert(cx.now, self.txn, self.cause().unwrap_or_else(unknown_cause));
             self.abort(cx, shared, abort, Word::None);
+        }
+    }
+
+    fn drop_covered_calls(&mut self, cx: &mut TxnContext, shared: &mut Shared) {
+        let Some(abort) = self.failure().filter(|_| !self.calls.is_empty()).cloned() else {
+            return;
+        };
+        for call in self.calls.take_covered(cx.news.table()) {
+            cx.out.count("calls_covered_by_terms");
+            self.end_call(cx, shared, &call, Some(&abort));
         }
     }
 
@@ -407,12 +437,22 @@ impl Branch {
         }
     }
 
-    /// Its locks are about to go although it may still run somewhere. Once it is late, it takes no more.
-    /// News of a closed term is not enough, since other branches may not rest on that term.
+    /// Whether it may stop waiting, if that takes a death. Those are rationed.
+    pub(super) fn may_die(&self, cx: &mut TxnContext, waited: Duration) -> bool {
+        let (hosts, is_blocker) = (cx.config.placement.hosts(), cx.marks.is_blocker(self.txn));
+        !self.needs_death(cx.news.table()) || cx.news.ration.take(cx.now, hosts, waited, is_blocker)
+    }
+
+    /// Once it is late, it takes no more locks. News of a closed term is not enough, since other branches may not rest
+    /// on that term.
+    fn needs_death(&self, news: &News) -> bool {
+        let is_known = news.is_dead(self.txn) || planted!("doomed-is-dead") && self.is_doomed(news);
+        (!self.is_late() || self.is_recovered()) && !is_known
+    }
+
+    /// Its locks are about to go although it may still run somewhere.
     pub(super) fn declare_dead(&self, cx: &mut TxnContext) {
-        let is_known = cx.news.table().is_dead(self.txn)
-            || planted!("doomed-is-dead") && self.is_doomed(cx.news.table());
-        if (!self.is_late() || self.is_recovered()) && !is_known {
+        if self.needs_death(cx.news.table()) {
             cx.out.count("declared_dead");
             cx.declare_dead(self.txn);
         }

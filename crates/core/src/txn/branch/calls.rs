@@ -71,6 +71,7 @@ impl Branch {
         }
         self.calls.lineages.expect(&call.lineage, &call.tasks);
         self.credentials.expect(call);
+        self.deliveries.expect(call);
         Ok(())
     }
 
@@ -143,7 +144,11 @@ impl Branch {
         if let Err(abort) = cx.reserve(Recipient::Peer(host), payload.len()) {
             return self.fail_call(cx, shared, caller, abort);
         }
-        let Some(stamp) = self.track(cx, shared, caller, Callee::Peer(host)) else { return };
+        // A late call is given up without a death anyway, and a confirmation starts no handler.
+        let callee_term = (cx.news.open_terms.to_name(host, cx.news.table(), cx.config))
+            .filter(|_| !self.is_late() && kind.is_none());
+        let callee = (Callee::Peer(host), callee_term);
+        let Some(stamp) = self.track_naming(cx, shared, caller, callee) else { return };
         if let Err(abort) = self.credentials.check_departure(cx, stamp.sequence) {
             self.untrack(cx, shared, stamp.sequence);
             return self.fail_call(cx, shared, caller, abort);
@@ -178,6 +183,7 @@ impl Branch {
             owner,
             caller: called_by,
             is_read_only: is_read_only.then_some(true),
+            callee_term,
         };
         let digest = self.tree.make_call(host, &call);
         self.calls.note_sent(stamp, digest);
@@ -211,6 +217,17 @@ impl Branch {
         caller: Caller,
         callee: Callee,
     ) -> Option<Stamp> {
+        self.track_naming(cx, shared, caller, (callee, None))
+    }
+
+    /// The same, for a call that may name its callee's term.
+    fn track_naming(
+        &mut self,
+        cx: &mut TxnContext,
+        shared: &mut Shared,
+        caller: Caller,
+        (callee, callee_term): (Callee, Option<u64>),
+    ) -> Option<Stamp> {
         if self.failure().is_some() || shared.calls.len() >= CALLS_MAX || !shared.proofs.has_room()
         {
             let detail = format!("host {} has too many calls outstanding", cx.config.host);
@@ -223,7 +240,7 @@ impl Branch {
             Caller::Peer { host, .. } => self.tree.accounts().digest_from(host),
             _ => 0,
         };
-        self.calls.start(cx, stamp, (caller, callee), digest);
+        self.calls.start(cx, stamp, (caller, callee), digest, callee_term);
         caller.session().into_iter().for_each(|it| self.ties.note(Tie::Session(it)));
         match callee {
             Callee::Server(server) => self.ties.note(Tie::Server(server)),

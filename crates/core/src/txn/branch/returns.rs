@@ -7,7 +7,7 @@
 use amalgam_wire::{
     Abort, Answer, CallResult, HostId, Reason, Stamp, Vote,
     local::Reply,
-    peer::{Ballot, Return},
+    peer::{AskRenewal, Ballot, Renewal, Return},
 };
 use crc32c::{crc32c, crc32c_append};
 use prost::Message;
@@ -90,6 +90,28 @@ impl Branch {
         }
     }
 
+    /// A callee has won a later term than its call names, and may run it only if it is still awaited.
+    pub fn renew_call(
+        &mut self,
+        cx: &mut TxnContext,
+        shared: &mut Shared,
+        from: HostId,
+        AskRenewal { call, term }: AskRenewal,
+    ) {
+        if self.calls.made_to(from, call).is_none() || !self.may_stop() {
+            return;
+        }
+        cx.out.count("calls_renewed");
+        // In another history this root may have given the call up, and let its locks go.
+        if self.is_root() && !planted!("renewal-unproved") {
+            self.guard_against_rollback(cx, shared, digest_of("renewal", (call, term)));
+        }
+        if !planted!("renewed-call-keeps-its-term") {
+            self.calls.renew(from, call, term);
+        }
+        cx.send(from, Renewal { call, term });
+    }
+
     /// A return has come, and waits for its proof.
     pub fn note_returning(&mut self, from: HostId, returned: &Return) {
         self.calls.note_returning(from, returned.call);
@@ -127,8 +149,10 @@ impl Branch {
             }
             (_, Err(abort)) => self.fail_call(cx, shared, call.caller, abort),
             _ => {
-                // A callee that has restarted since may have forgotten that this very call was cancelled.
+                // A callee that has restarted since may have forgotten that this very call was cancelled. It would
+                // have had a call that names a term renewed.
                 if self.is_root()
+                    && call.callee_term.is_none()
                     && call.news != cx.news.version()
                     && !planted!("rerun-call-unproved")
                 {

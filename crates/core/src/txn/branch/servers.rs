@@ -10,7 +10,7 @@ use crate::{
     servers::ServerId,
     txn::{
         calls::{Callee, Caller, Payload},
-        causes::already_ended,
+        causes::{already_ended, lost_its_part},
         coordinator::owner::refuse,
         participant::{BadRecord, held::Invocation},
         shared::Shared,
@@ -35,8 +35,8 @@ impl Branch {
             return bearer.into_iter().for_each(|(to, tag)| refuse(cx, to, tag, abort.clone()));
         };
         self.waiver.note_server(cx, server);
-        let invocation =
-            Invocation { txn: self.txn, call: stamp.sequence, server, payload, bearer };
+        let (call, named) = (stamp.sequence, self.deliveries.named_by(caller));
+        let invocation = Invocation { txn: self.txn, call, server, payload, bearer, named };
         if let Some(invocation) = self.deliveries.pass(cx, &mut shared.proofs, stamp, invocation) {
             self.hold_or_deliver(cx, shared, invocation);
         }
@@ -92,7 +92,12 @@ impl Branch {
         }
         let bytes = invocation.payload.as_ref().map_or(0, Bytes::len);
         let user = (invocation.txn.birth, self.user);
-        let room = self.participant.check_server(cx, invocation.server);
+        let room = match invocation.named {
+            Some(named) if named.term < shared.last_stamp.term => {
+                Err(lost_its_part(cx.config.host))
+            }
+            _ => self.participant.check_server(cx, invocation.server),
+        };
         if let Err(abort) = room.and_then(|()| cx.reserve_call(invocation.server, user, bytes)) {
             self.fail(cx, shared, abort);
             return invocation.give_up(cx);
@@ -102,11 +107,13 @@ impl Branch {
             invocation.bearer.into_iter().for_each(|(to, tag)| refuse(cx, to, tag, abort.clone()));
             return self.fail(cx, shared, abort);
         }
-        let Invocation { txn, call, server, payload, bearer } = invocation;
+        let Invocation { txn, call, server, payload, bearer, named } = invocation;
         let credential = self.credentials.of(call);
         let ([owner, caller], is_read_only) = (credential.fields(), credential.is_read_only);
         let stamp = shared.next_stamp();
-        if self.participant.enlist(cx, server, stamp) {
+        // Its caller counts on the end of that term to stop all that it leads to.
+        let is_named = named.is_some() && !planted!("named-term-ignored");
+        if self.participant.enlist(cx, server, stamp) || is_named {
             self.tree.rest_on(HostTerm { host: cx.config.host, term: stamp.term });
         }
         let invoke = Invoke {

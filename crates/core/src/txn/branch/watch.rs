@@ -36,7 +36,11 @@ impl Branch {
         if self.is_root() || self.is_committed() {
             return;
         }
-        if outcome == Outcome::Undecided {
+        // The root of one that has aborted will most likely let it go without news. Otherwise it asks again.
+        let may_wait = outcome == Outcome::Aborted && !self.is_recovered();
+        if outcome == Outcome::Undecided
+            || may_wait && !self.may_die(cx, cx.now.since(self.moved_at))
+        {
             return self.inquiry.note_undecided();
         }
         if !planted!("verdict-makes-no-news") {

@@ -27,6 +27,7 @@ use bytes::Bytes;
 use crate::{
     Recipient, SessionId, Time,
     context::TxnContext,
+    ledger::News,
     servers::ServerId,
     txn::calls::{lineage::Lineages, tokens::dated},
 };
@@ -43,6 +44,8 @@ pub(crate) struct Call {
     pub is_returning: bool,
     /// How much [news](crate::news) this host had when it made the call.
     pub news: u64,
+    /// For another host: the term in which it may run the call, if the call names one.
+    pub callee_term: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -154,10 +157,18 @@ pub(crate) struct Calls {
     by_sequence: BTreeMap<u64, Call>,
     index: BTreeSet<(Key, u64)>,
     /// How many each other host has to answer, in order of hosts. Every branch is asked for these again and again.
-    hosts: Vec<(HostId, u32)>,
+    hosts: Vec<Awaited>,
     bearer_results: BTreeMap<u64, CallResult>,
     pub lineages: Lineages,
     pub listeners: listeners::Listeners,
+}
+
+/// A host that has calls to answer.
+struct Awaited {
+    host: HostId,
+    calls: u32,
+    /// No such call names a later term. One that names none may run in any.
+    term: u64,
 }
 
 /// Something by which calls are looked up.
@@ -224,11 +235,34 @@ impl Calls {
         stamp: Stamp,
         (caller, callee): (Caller, Callee),
         digest: u32,
+        callee_term: Option<u64>,
     ) {
         let is_parallel = self.has_any_beside(caller);
         self.lineages.add(cx.config.host, stamp.sequence, caller, is_parallel);
         let (since, news) = (cx.now, cx.news.version());
-        self.push(Call { stamp, caller, callee, since, digest, is_returning: false, news });
+        let is_returning = false;
+        self.push(Call { stamp, caller, callee, since, digest, is_returning, news, callee_term });
+    }
+
+    /// Has a call to that host name a later term.
+    pub fn renew(&mut self, host: HostId, stamp: Stamp, term: u64) {
+        let call = self.by_sequence.get_mut(&stamp.sequence).expect("it is outstanding");
+        call.callee_term = call.callee_term.map(|it| it.max(term));
+        let awaited = self.hosts.iter_mut().filter(|it| it.host == host);
+        awaited.for_each(|it| it.term = it.term.max(term));
+    }
+
+    /// Takes out the calls to a host if they all name closed terms. That news stops whatever they have led to.
+    pub fn take_covered(&mut self, news: &News) -> Vec<Call> {
+        let is_closed =
+            |it: &&Awaited| it.term < news.term(it.host) || planted!("open-term-covers");
+        let hosts = Vec::from_iter(self.hosts.iter().filter(is_closed).map(|it| it.host));
+        if hosts.is_empty() {
+            return Vec::new();
+        }
+        let is_covered = |it: &&Call| matches!(it.callee, Callee::Peer(to) if hosts.contains(&to));
+        let covered = Vec::from_iter(self.iter().filter(is_covered).map(|it| it.stamp.sequence));
+        covered.into_iter().filter_map(|it| self.take(it)).collect()
     }
 
     /// Notes the digest of the calls to another host, up to this one.
@@ -272,10 +306,13 @@ impl Calls {
 
     fn push(&mut self, call: Call) {
         if let Callee::Peer(host) = call.callee {
-            match self.hosts.binary_search_by_key(&host, |&(host, _)| host) {
-                Ok(at) => self.hosts[at].1 += 1,
-                Err(at) => self.hosts.insert(at, (host, 1)),
-            }
+            let at = self.hosts.binary_search_by_key(&host, |it| it.host).unwrap_or_else(|at| {
+                self.hosts.insert(at, Awaited { host, calls: 0, term: 0 });
+                at
+            });
+            let awaited = &mut self.hosts[at];
+            awaited.calls += 1;
+            awaited.term = awaited.term.max(call.callee_term.unwrap_or(u64::MAX));
         }
         self.index.extend(Key::all_of(&call));
         self.by_sequence.insert(call.stamp.sequence, call);
@@ -288,9 +325,9 @@ impl Calls {
     pub fn take(&mut self, sequence: u64) -> Option<Call> {
         let call = *self.get(sequence)?;
         Key::all_of(&call).for_each(|entry| _ = self.index.remove(&entry));
-        self.hosts.retain_mut(|(host, calls)| {
-            *calls -= u32::from(call.callee == Callee::Peer(*host));
-            *calls > 0
+        self.hosts.retain_mut(|it| {
+            it.calls -= u32::from(call.callee == Callee::Peer(it.host));
+            it.calls > 0
         });
         self.lineages.remove(sequence);
         self.by_sequence.remove(&sequence)
@@ -306,7 +343,7 @@ impl Calls {
 
     /// The other hosts that have a call to answer, in order, and each only once.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
-        self.hosts.iter().map(|&(host, _)| host)
+        self.hosts.iter().map(|it| it.host)
     }
 
     /// The same, but once for each call.

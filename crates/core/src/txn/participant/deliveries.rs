@@ -2,14 +2,17 @@
 
 use std::collections::VecDeque;
 
-use amalgam_wire::{Stamp, Style};
+use amalgam_wire::{Stamp, Style, peer};
 
-use super::held::Invocation;
+use super::held::{Invocation, NamedTerm};
 use crate::{
     context::TxnContext,
     replica::Ticket,
     servers::{Duty, ServerId},
-    txn::proofs::{Proofs, digest_of},
+    txn::{
+        calls::Caller,
+        proofs::{Proofs, digest_of},
+    },
 };
 
 #[derive(Default)]
@@ -18,9 +21,21 @@ pub(crate) struct Deliveries {
     unproved: VecDeque<(Ticket, Invocation)>,
     /// Those that wait for their callers' proofs, since they void a volatile vote.
     retracting: Vec<Invocation>,
+    /// The term that another host's latest call has named.
+    arriving_term: Option<u64>,
 }
 
 impl Deliveries {
+    pub fn expect(&mut self, call: &peer::Call) {
+        self.arriving_term = call.callee_term;
+    }
+
+    /// What the call that this caller is just making has named.
+    pub fn named_by(&self, caller: Caller) -> Option<NamedTerm> {
+        let Caller::Peer { host, call } = caller else { return None };
+        self.arriving_term.map(|term| NamedTerm::new(host, call, term))
+    }
+
     /// Gives the call with this stamp back if it may be delivered at once, and otherwise keeps it.
     pub fn pass(
         &mut self,

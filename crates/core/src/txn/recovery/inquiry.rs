@@ -49,6 +49,15 @@ impl Waiter {
     }
 }
 
+/// Has a silent host's guardians look whether they should take over.
+pub(crate) fn report(cx: &mut TxnContext, host: HostId) {
+    if cx.peers.may_report(cx.now, host) {
+        for guardian in cx.log.groups().guardians(host).to_vec() {
+            cx.send(guardian, Suspect { host });
+        }
+    }
+}
+
 impl Inquiry {
     pub fn is_open(&self) -> bool {
         self.asked_at.is_some()
@@ -76,14 +85,8 @@ impl Inquiry {
     /// A blocker does not wait out a silence. It has the host's guardians look, and gives up once they have taken over.
     pub fn gives_up(&self, cx: &mut TxnContext, it: Waiter, host: HostId) -> bool {
         let (health, is_blocker) = (self.watch_peer(cx, it, host), cx.marks.is_blocker(it.txn));
-        if is_blocker
-            && health == Health::Quiet
-            && host != it.txn.birth
-            && cx.peers.may_report(cx.now, host)
-        {
-            for guardian in cx.log.groups().guardians(host).to_vec() {
-                cx.send(guardian, Suspect { host });
-            }
+        if is_blocker && health == Health::Quiet && host != it.txn.birth {
+            report(cx, host);
         }
         health >= if is_blocker { Health::Deposed } else { Health::Down }
     }

@@ -183,6 +183,11 @@ impl Group {
         self.store.promises.aside.is_some()
     }
 
+    /// The term that it has won, even if that is not open yet.
+    pub fn won_term(&self) -> Option<u64> {
+        self.is_leader().then(|| self.node.term())
+    }
+
     pub fn is_leader(&self) -> bool {
         self.role.leader().is_some()
     }

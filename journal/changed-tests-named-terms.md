@@ -1,0 +1,11 @@
+# The tests that changed when calls began to name terms
+
+No limit, timing or assertion changed. Three stories need a call that names no term, and so now run in the protocol of 0.4.0, which a fleet still speaks during an upgrade.
+
+| test | change | why |
+| --- | --- | --- |
+| `a_reply_waits_for_a_new_proof_of_its_root_if_news_came_during_the_call` | protocol 12 | In 13 only a renewal costs that proof. `the_reply_to_a_renewed_call_waits_for_a_new_proof_of_its_root` checks that |
+| `a_question_for_a_root_does_not_circle_between_hosts_that_are_each_others_superior` | protocol 12 | In 13 the call back rests on the closed term of its stateless caller, so the two superiors never form |
+| `a_handler_is_stopped_in_time_when_a_fence_frees_a_lock_of_the_new_term` | protocol 12 | In 13 the branch with the stateless vote stops at the new term, and takes no lock in it |
+| `a_handler_is_stopped_in_time_when_its_caller_is_refused_without_a_proof` | runs in 12 and in 13 | In 13 the term covers the call, so the planted bug `refusal-is-final` survived |
+| the model's `counterexamples.rs` | printed anew | Its dice moved. Each earlier rule still has a seed, and five rules are new |
