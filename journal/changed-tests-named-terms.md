@@ -9,3 +9,5 @@ No limit, timing or assertion changed. Three stories need a call that names no t
 | `a_handler_is_stopped_in_time_when_a_fence_frees_a_lock_of_the_new_term` | protocol 12 | In 13 the branch with the stateless vote stops at the new term, and takes no lock in it |
 | `a_handler_is_stopped_in_time_when_its_caller_is_refused_without_a_proof` | runs in 12 and in 13 | In 13 the term covers the call, so the planted bug `refusal-is-final` survived |
 | the model's `counterexamples.rs` | printed anew | Its dice moved. Each earlier rule still has a seed, and five rules are new |
+
+One judge changed. `Rest` now counts [a learner's unapplied entries](bugs/judge-omits-a-learners-entries.md) as live. On a host without a learner its limit is the same.

@@ -53,6 +53,12 @@ fn long_numbers_bytes(daemon: &Host) -> u64 {
     })
 }
 
+/// A learner whose move was abandoned never hears that its last entries have committed. They are live until it is dropped.
+fn learners_bytes(daemon: &Host) -> u64 {
+    let learners = daemon.replicas().reports().into_iter().filter(|it| it.is_apprentice);
+    learners.map(|it| it.unapplied_bytes).sum()
+}
+
 /// It is cut into many small frames, which add up to a quarter.
 fn saved_news(daemon: &Host, bytes_of: impl Fn(&NewsRow) -> usize) -> u64 {
     let groups = daemon.replicas().reports().into_iter().map(|report| report.roster.group);
@@ -217,7 +223,8 @@ impl World {
                 daemon.host.replicas().surplus_spare_bytes().min(3 * uncounted)
             });
             let excess = || {
-                machine.disk.used_bytes().saturating_sub(self.disk_bytes_max(&daemon.host) + spares)
+                let allowed = self.disk_bytes_max(&daemon.host) + 3 * learners_bytes(&daemon.host);
+                machine.disk.used_bytes().saturating_sub(allowed + spares)
             };
             if !status.open {
                 Some(format!("is not open: {}", status.standing))

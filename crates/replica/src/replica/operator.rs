@@ -21,6 +21,8 @@ pub struct Report {
     pub standing: Standing,
     /// It is copying the log, and has no seat yet.
     pub is_apprentice: bool,
+    /// What it keeps of entries that it does not know to be committed.
+    pub unapplied_bytes: u64,
     /// It has passed the gate, and its disk is as good as any.
     pub caught_up: bool,
     /// It is at the gate, and must be heard by all, since another copy of its host may run.
@@ -65,6 +67,7 @@ impl Replicas {
             roster: group.roster().clone(),
             standing: group.standing(),
             is_apprentice: group.is_learner(),
+            unapplied_bytes: group.store.unapplied_frame_bytes() as u64,
             caught_up: group.is_caught_up(&self.shared.disk),
             is_replacement: group.run.is_replacement(),
             is_behind: group.is_behind(),

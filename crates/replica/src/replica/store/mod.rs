@@ -217,11 +217,15 @@ impl Store {
     /// The part of both which is not the servers' records.
     pub fn saved_bytes(&self) -> u64 {
         let ledger_bytes = self.snapshot_bytes + self.ledger.held().bytes();
-        let unapplied_bytes = self.unapplied_bytes + self.unapplied.len() * FRAMING_BYTES;
-        let entry_bytes = unapplied_bytes + self.spare_bytes() + self.loose_bytes();
+        let entry_bytes = self.unapplied_frame_bytes() + self.spare_bytes() + self.loose_bytes();
         let fixed_bytes =
             if planted!("promises-are-garbage") { 0 } else { self.promises_bytes + OVERHEAD_BYTES };
         (ledger_bytes + fixed_bytes + entry_bytes) as u64
+    }
+
+    /// What the entries that are not yet in the ledger take in the log.
+    pub fn unapplied_frame_bytes(&self) -> usize {
+        self.unapplied_bytes + self.unapplied.len() * FRAMING_BYTES
     }
 
     /// The last entry that is durable here, unless it is applied already.
