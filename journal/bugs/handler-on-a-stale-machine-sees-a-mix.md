@@ -29,7 +29,7 @@ Only the root's half was built. On 24 simulated hosts, with round trips and fsyn
 It could be fixed, at about a fifth more for every transaction. But no answer is wrong. What such a handler sees never commits, and never reaches an owner. What it does outside its transaction is guarded by `confirm`, which only the handlers that need it pay for.
 
 ## Why it is open
-No mix may ever be visible, and a fix exists. A proof before each call is too dear, and leaves some mixes. Stamps on calls and commits left none in a model, and cost about 1%.
+No mix may ever be visible, and a fix exists. A proof before each call is too dear, and leaves some mixes. [Stamps on calls and commits](../stamps.md) leave none in our model. Half of their code is written, and that entry says what is left.
 
 ## Tests
 `a_handler_is_stopped_in_time_when_its_caller_is_rolled_back` is expected to fail.

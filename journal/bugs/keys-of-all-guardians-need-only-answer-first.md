@@ -3,7 +3,7 @@ state: fixed
 ---
 # A host that had missed the removal of all its guardians believed their keys, although true hosts were in reach
 
-Found by an independent check of [an earlier fix](removed-keys-need-only-answer-first.md), from reading.
+Found by an independent check of [an earlier fix](removed-keys-need-only-answer-first.md), from reading, and then shown with 0.4.0 on real processes.
 
 ## How it showed
 A host was down while all its guardians were removed. It started beside old copies of them, and its owners' commits were lost once it met a true host.
@@ -21,3 +21,4 @@ Up to 44 handshakes at a start, which hosts on separate machines make anyway. A 
 
 ## Tests
 `the_keys_of_all_its_guardians_are_not_believed_while_another_host_may_yet_answer` and `a_host_of_a_wide_fleet_asks_a_few_outsiders_from_all_over`.
+On seven real hosts whose true ones were paused for 0.7 s, one run lost the commit with 0.4.0, and one kept it with the fix. That race is not among the tests.
