@@ -27,7 +27,12 @@ bitflags::bitflags! {
         const SNAPSHOT = 1 << 20;
         /// It is a retry that has waited in a lock's line until its turn came.
         const INVITED = 1 << 16;
-        /// It can yield, and locks turn much of its birth host's work away. So it waits behind no holder that is stuck.
+        /// Only from a lock to a birth host: the try that it has turned away still has its place in line.
+        const IN_LINE = 1 << 19;
+        /// Only from a lock to a birth host, with `INVITED`: the lock invites no more than it would stand idle for.
+        const AWAITED = 1 << 21;
+        /// It can yield, and locks turn much of its birth host's work away. So it waits behind no holder that is stuck,
+        /// and lines leave the queues to such tries.
         const WARY = 1 << 17;
         /// Only on a call between hosts, and of its sender: that host's round trips have lately been long.
         const SEES_JAM = 1 << 18;

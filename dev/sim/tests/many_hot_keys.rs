@@ -66,9 +66,7 @@ fn p99(trace: &Trace, counts: impl Fn(&Transaction) -> bool) -> u64 {
     times[times.len() * 99 / 100]
 }
 
-// Known issue: journal/bugs/many-hot-keys-hold-up-cool-ones.md
 #[test]
-#[should_panic(expected = "cool keys are held up")]
 fn past_the_limit_of_many_hot_keys_the_cool_ones_keep_twice_their_p99() {
     let mut trace = folded_mix();
     let cell = |op: &Op| (op.host, op.key.clone());
@@ -84,4 +82,28 @@ fn past_the_limit_of_many_hot_keys_the_cool_ones_keep_twice_their_p99() {
     let alone = p99(&trace, is_cool);
     println!("p99 on cool keys: {alone} us alone, and {beside} beside the hot ones");
     assert!(beside <= 2 * alone, "cool keys are held up");
+}
+
+/// Lines that kept their queues full would turn away half as many again.
+#[test]
+fn past_their_limit_the_hot_keys_of_the_mix_turn_few_tries_away() {
+    let trace: Trace = Workload::new(HOSTS, 10, 1800.0, 4.0, 1).trace().collect();
+    let us = Duration::from_micros;
+    let conditions = Conditions {
+        replicas: 6,
+        never_rolled_back: false,
+        round_trip: us(6000),
+        tail: us(4000),
+        packets_per_second: None,
+        fsync: us(500),
+        cpu: us(30),
+        slow_cpu: Duration::ZERO,
+        overheads: None,
+        drain: Duration::from_secs(10),
+    };
+    let (stories, _) = play(&trace, conditions, 1);
+    assert!(stories.iter().all(|it| matches!(it.end, Some((_, Ending::Done)))));
+    let aborts = stories.iter().map(|it| it.aborts.len()).sum::<usize>();
+    let per_commit = aborts as f64 / stories.len() as f64;
+    assert!(per_commit <= 0.25, "{per_commit} aborted tries for each commit");
 }

@@ -1,6 +1,6 @@
 //! Joins [overload control](crate::overload) to the rest of the host.
 
-use amalgam_wire::{Marks, TxnId, peer::Blocking};
+use amalgam_wire::{Marks, deadlock::Invite, peer::Blocking};
 
 use super::Host;
 use crate::{
@@ -82,17 +82,21 @@ pub(super) fn open_term(cx: &Context) -> Option<u64> {
     relays::is_wide(cx.config.placement.hosts()).then_some(term)
 }
 
-/// A server of this host has room for the retries of these tries.
-pub(super) fn pass_on_invitations(cx: &mut Context, admission: &mut Admission, txns: &[TxnId]) {
-    for &txn in txns {
-        cx.out.count("retries_invited");
+/// A server of this host has room for the retries of some tries, and keeps others in line.
+pub(super) fn pass_on_invitations(cx: &mut Context, admission: &mut Admission, invite: &Invite) {
+    let mut marks = Marks::INVITED;
+    marks.set(Marks::AWAITED, invite.gives_way());
+    let invited = invite.txns.iter().map(|&it| (it, marks, "retries_invited"));
+    let kept = invite.kept.iter().map(|&it| (it, Marks::IN_LINE, "retries_kept_in_line"));
+    for (txn, mark, event) in invited.chain(kept) {
+        cx.out.count(event);
         if txn.birth == cx.config.host {
-            admission.handle_invitation(cx.now, txn);
+            admission.handle_word_of_line(cx.now, txn, mark);
         } else if txn.birth < cx.config.placement.hosts()
             && !cx.peers.is_down(cx.now, txn.birth)
             && cx.out.reserve(Recipient::Peer(txn.birth), 0)
         {
-            cx.send(txn.birth, Blocking { txn, marks: Marks::INVITED.into() });
+            cx.send(txn.birth, Blocking { txn, marks: mark.into() });
         }
     }
 }

@@ -276,7 +276,7 @@ impl Host {
                 if let Some(to_detector::Kind::Invite(invite)) = &request.kind
                     && cx.servers.of(session).is_some()
                 {
-                    super::admit::pass_on_invitations(cx, admission, &invite.txns);
+                    super::admit::pass_on_invitations(cx, admission, invite);
                 }
                 let view = View { txns: txns.table(), servers: &cx.servers };
                 for txn in detector.handle_request(cx.now, session, request, &view) {
@@ -331,10 +331,11 @@ impl Host {
                 txns.handle_message(&mut cx.for_txns(), from, message);
             }
             Message::Blocking(blocking) => {
-                if Marks::from(blocking.marks).contains(Marks::INVITED) {
-                    admission.handle_invitation(cx.now, blocking.txn);
+                let marks = Marks::from(blocking.marks);
+                if marks.intersects(Marks::INVITED | Marks::IN_LINE) {
+                    admission.handle_word_of_line(cx.now, blocking.txn, marks);
                 } else if txns.table().age(blocking.txn).is_some() {
-                    cx.marks.add(blocking.txn, blocking.marks.into());
+                    cx.marks.add(blocking.txn, marks);
                 }
             }
             Message::Probe(_)

@@ -3,6 +3,8 @@
 //! A lock invites them as fast as it can serve them. But after a slow spell many locks do so at once. If that fills the
 //! processors, every lock is held for longer, fresh work is turned away too, and the backlog never ends. So while
 //! processors are busy and much fresh work is turned away, the backlog may add only a little to what the host commits.
+//!
+//! That does not bind a retry whose lock *gives way* to fresh work, since such a lock invites only as it falls free.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -10,6 +12,8 @@ use super::queue::Place;
 
 /// For each commit, so many fresh tries may be turned away before there is a limit, and so many of the backlog may then begin.
 const PER_COMMIT: f64 = 0.05;
+/// Beyond so many, refused tries cost enough to lengthen the holds that cause them. Below it, a full queue serves a hot key best.
+const JAM_PER_COMMIT: f64 = 0.2;
 /// Fewer refusals than this say nothing about the fleet.
 const JAM_REFUSALS_MIN: f64 = 8.0;
 /// While timers are no later than this, the processors have room for the whole backlog.
@@ -48,7 +52,7 @@ impl Backlog {
 
     /// Whether locks turn so much fresh work away that their queues may be spreading.
     pub fn sees_jam(&self) -> bool {
-        self.refusals > (PER_COMMIT * self.commits).max(JAM_REFUSALS_MIN)
+        self.refusals > (JAM_PER_COMMIT * self.commits).max(JAM_REFUSALS_MIN)
     }
 
     pub fn note_begin(&mut self, is_uninvited: bool) {

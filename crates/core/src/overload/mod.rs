@@ -204,10 +204,13 @@ impl Admission {
         }
     }
 
-    /// The lock that has turned this try away has room for its retry.
-    pub fn handle_invitation(&mut self, now: Time, txn: TxnId) {
-        if !self.queue.invite(now, txn) {
-            self.retries.note_invitation(now, txn);
+    /// The lock that has turned this try away has room for its retry, or else still keeps its place.
+    pub fn handle_word_of_line(&mut self, now: Time, txn: TxnId, marks: Marks) {
+        let is_awaited = marks.contains(Marks::AWAITED);
+        if !marks.contains(Marks::INVITED) {
+            self.queue.keep_in_line(now, txn);
+        } else if !self.queue.invite(now, txn, is_awaited) {
+            self.retries.note_invitation(now, txn, is_awaited);
         }
     }
 
@@ -247,7 +250,7 @@ impl Admission {
             }
             if let Some(place) = self.backlog.pop(self.retries.can_afford(true)) {
                 let Some(request) = self.queue.take(place) else { continue };
-                let spends_budget = request.line != Line::Invited;
+                let spends_budget = !request.line.is_invited();
                 self.backlog.note_begin(spends_budget);
                 return Some(Admitted { marks: request.marks(now), request, spends_budget });
             }
@@ -257,8 +260,7 @@ impl Admission {
             let (request, is_backlog) = self.queue.pop(now, has_spare)?;
             let is_doomed = request.lost_host.is_some_and(&mut is_away);
             // A retry that will fail at once costs little, and must not use up the budget of the others.
-            let must_pay =
-                request.begin.age.is_some() && !is_doomed && request.line != Line::Invited;
+            let must_pay = request.begin.age.is_some() && !is_doomed && !request.line.is_invited();
             let can_pay = self.retries.can_afford(is_backlog);
             let (needs_budget, is_old) = (must_pay && !is_backlog, request.is_old(now));
             let user = self.user(&request);
@@ -267,8 +269,8 @@ impl Admission {
             // A young retry pauses again, or it would wait behind the whole backlog of a rush that is over.
             if (is_doomed || needs_budget && !can_pay && !is_old) && now < request.pause_ends_by() {
                 self.queue.push(self.retries.again(now).min(request.pause_ends_by()), request);
-            } else if is_old && request.line != Line::None {
-                let (is_invited, age) = (request.line == Line::Invited, request.begin.age());
+            } else if is_old && request.line != Line::None && !request.line.is_awaited() {
+                let (is_invited, age) = (request.line.is_invited(), request.begin.age());
                 // Even if its deadline has passed, it must not be due: only the end of the epoch refuses it.
                 let until = (request.since + request.timeout()).max(now + EPOCH);
                 let place = self.queue.push(until, request);
@@ -288,7 +290,8 @@ impl Admission {
                 let mut marks = request.marks(now);
                 marks.set(Marks::PACED, is_paced);
                 // A lock has one place for the backlog. That is too few for its last stragglers, and is wasted on the doomed.
-                if is_doomed || has_spare && !self.queue.is_crowded(now) {
+                let is_one_of_the_last = has_spare && !self.queue.is_crowded(now);
+                if is_doomed || is_one_of_the_last && !request.line.is_awaited() {
                     marks.remove(Marks::BACKLOG);
                 }
                 return Some(Admitted { request, marks, spends_budget: must_pay && can_pay });
@@ -307,6 +310,9 @@ impl Admission {
         }
         if admitted.spends_budget {
             self.retries.pay_for(txn);
+        }
+        if admitted.request.line.is_invited() {
+            self.retries.note_invited_begin(txn);
         }
     }
 

@@ -19,7 +19,7 @@ use crate::{SessionId, Time, by_session};
 pub(super) const FRESH: Duration = Duration::from_millis(100);
 /// Nobody passes a request that has been due for this long.
 const OVERDUE: Duration = Duration::from_secs(5);
-/// An invitation can be lost, so a retry asks again by itself after this long.
+/// A place or an invitation can be lost, so a retry asks again by itself when its lock has said nothing for this long.
 const LINE_WAIT_MAX: Duration = Duration::from_millis(2500);
 /// A first try is looked for among so many of the newest requests.
 const LOOKS_MAX: usize = 256;
@@ -42,9 +42,25 @@ pub(crate) struct Request {
 pub(super) enum Line {
     #[default]
     None,
-    /// Under the id of the try that was turned away.
-    Waiting(TxnId),
-    Invited,
+    /// Under the id of the try that was turned away. It is *again* if that try had been invited, most likely by another lock.
+    Waiting { txn: TxnId, again: bool },
+    /// It is *awaited* if the lock gives way to fresh work, and would otherwise stand idle.
+    Invited { again: bool, is_awaited: bool },
+}
+
+impl Line {
+    pub fn is_invited(self) -> bool {
+        matches!(self, Self::Invited { .. })
+    }
+
+    pub fn is_awaited(self) -> bool {
+        matches!(self, Self::Invited { is_awaited: true, .. })
+    }
+
+    /// The same after its invitation.
+    pub fn invited(self, is_awaited: bool) -> Self {
+        Self::Invited { again: matches!(self, Self::Waiting { again: true, .. }), is_awaited }
+    }
 }
 
 #[derive(Default)]
@@ -66,7 +82,7 @@ impl Queue {
 
     pub fn push(&mut self, due: Time, request: Request) -> Place {
         self.arrivals += 1;
-        if let Line::Waiting(txn) = request.line {
+        if let Line::Waiting { txn, .. } = request.line {
             self.in_line.insert(txn, (due, self.arrivals));
         }
         self.by_session.insert((request.session, self.arrivals), due);
@@ -81,16 +97,29 @@ impl Queue {
     pub fn take(&mut self, place: Place) -> Option<Request> {
         let request = self.requests.remove(&place)?;
         self.by_session.remove(&(request.session, place.1));
-        if let Line::Waiting(txn) = request.line {
+        if let Line::Waiting { txn, .. } = request.line {
             self.in_line.remove(&txn);
         }
         Some(request)
     }
 
     /// Makes the retry of this try due. False if it is not here.
-    pub fn invite(&mut self, now: Time, txn: TxnId) -> bool {
-        let request = self.in_line.get(&txn).copied().and_then(|place| self.take(place));
-        request.map(|it| self.push(now, Request { line: Line::Invited, ..it })).is_some()
+    pub fn invite(&mut self, now: Time, txn: TxnId, is_awaited: bool) -> bool {
+        let request = self.take_from_line(txn);
+        request
+            .map(|it| self.push(now, Request { line: it.line.invited(is_awaited), ..it }))
+            .is_some()
+    }
+
+    /// Lets the retry of this try wait on for its invitation.
+    pub fn keep_in_line(&mut self, now: Time, txn: TxnId) {
+        if let Some(request) = self.take_from_line(txn) {
+            self.push(now + LINE_WAIT_MAX, request);
+        }
+    }
+
+    fn take_from_line(&mut self, txn: TxnId) -> Option<Request> {
+        self.take(*self.in_line.get(&txn)?)
     }
 
     pub fn push_backlog(&mut self, now: Time, request: Request) {
@@ -127,7 +156,7 @@ impl Queue {
     /// Takes the oldest of the backlog and of those in a line, of one session or of any.
     pub fn pop_backlog(&mut self, now: Time, session: Option<SessionId>) -> Option<Request> {
         let (&place, _) = self.requests.iter().find(|&(&(due, _), it)| {
-            (it.is_old(now) || matches!(it.line, Line::Waiting(_)) || due <= backlog_end(now))
+            (it.is_old(now) || matches!(it.line, Line::Waiting { .. }) || due <= backlog_end(now))
                 && session.is_none_or(|only| only == it.session)
         })?;
         self.take(place)
@@ -163,8 +192,10 @@ impl Request {
         marks.set(Marks::HAS_RACED, self.begin.has_raced());
         marks.set(Marks::SNAPSHOT, self.begin.is_snapshot());
         marks.set(Marks::RETRY, self.begin.age.is_some());
-        marks.set(Marks::BACKLOG, self.is_old(now));
-        marks.set(Marks::INVITED, self.line == Line::Invited);
+        // The backlog has a place in every queue. If all the invited had that in a jam, the queues would keep each other long.
+        let is_first_invitation = self.line == Line::Invited { again: false, is_awaited: true };
+        marks.set(Marks::BACKLOG, self.is_old(now) && !is_first_invitation);
+        marks.set(Marks::INVITED, self.line.is_invited());
         marks
     }
 
@@ -187,7 +218,7 @@ impl Request {
     }
 
     pub(super) fn pause_ends_by(&self) -> Time {
-        let longest = if let Line::Waiting(_) = self.line { LINE_WAIT_MAX } else { PAUSE_MAX };
+        let longest = if let Line::Waiting { .. } = self.line { LINE_WAIT_MAX } else { PAUSE_MAX };
         self.since + longest.min(self.timeout() / 4)
     }
 }

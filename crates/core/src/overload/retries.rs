@@ -50,19 +50,21 @@ pub(super) struct Retries {
     /// By age, which is how a retry is known. The newer half comes first. Nobody says when an owner gives
     /// up, so the older half is forgotten once all its pauses are over.
     pauses: [FxHashMap<u64, Setback>; 2],
-    /// The tries whose invitations have come before their retries, in the same two halves.
-    invited: [FxHashSet<TxnId>; 2],
+    /// The tries whose invitations have come before their retries, in the same two halves, and whether they are awaited.
+    invited: [FxHashMap<TxnId, bool>; 2],
     older_end_by: Time,
     budget: f64,
     /// The retries under way that it has paid for.
     paid: FxHashSet<TxnId>,
+    /// And those that were invited.
+    guests: FxHashSet<TxnId>,
 }
 
 impl Retries {
     pub fn new(seed: u64) -> Self {
-        let (pauses, invited, older_end_by, paid) = Default::default();
+        let (pauses, invited, older_end_by, paid, guests) = Default::default();
         let random = SmallRng::seed_from_u64(seed);
-        Self { random, pauses, invited, older_end_by, budget: BUDGET_MAX, paid }
+        Self { random, pauses, invited, older_end_by, budget: BUDGET_MAX, paid, guests }
     }
 
     pub fn can_afford(&self, is_backlog: bool) -> bool {
@@ -74,6 +76,10 @@ impl Retries {
         self.paid.insert(txn);
     }
 
+    pub fn note_invited_begin(&mut self, txn: TxnId) {
+        self.guests.insert(txn);
+    }
+
     pub fn note_end(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
         let paid = f64::from(self.paid.remove(&txn));
         let earned = match abort.map(Abort::reason) {
@@ -83,16 +89,17 @@ impl Retries {
             Some(_) => paid,
         };
         self.budget = BUDGET_MAX.min(self.budget + earned);
+        let again = self.guests.remove(&txn);
         if let Some(abort) = abort {
-            let line = if abort.is_in_line() { Line::Waiting(txn) } else { Line::None };
+            let line = if abort.is_in_line() { Line::Waiting { txn, again } } else { Line::None };
             self.note_abort(now, age, abort, line);
         }
     }
 
-    pub fn note_invitation(&mut self, now: Time, txn: TxnId) {
+    pub fn note_invitation(&mut self, now: Time, txn: TxnId, is_awaited: bool) {
         self.forget(now);
         if self.invited[0].len() < EARLY_INVITATIONS_MAX {
-            self.invited[0].insert(txn);
+            self.invited[0].insert(txn, is_awaited);
         }
     }
 
@@ -125,10 +132,10 @@ impl Retries {
         let Some(Setback { at, reason, lost_host, line }) = setback else {
             return Pause::default();
         };
-        if let Line::Waiting(txn) = line {
-            return match self.invited.iter_mut().any(|it| it.remove(&txn)) {
-                true => Pause { line: Line::Invited, ..Pause::default() },
-                false => Pause { until: Time(u64::MAX), lost_host, line },
+        if let Line::Waiting { txn, .. } = line {
+            return match self.invited.iter_mut().find_map(|it| it.remove(&txn)) {
+                Some(is_awaited) => Pause { line: line.invited(is_awaited), ..Pause::default() },
+                None => Pause { until: Time(u64::MAX), lost_host, line },
             };
         }
         let age = at.since(Time(age));

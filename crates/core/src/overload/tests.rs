@@ -63,14 +63,14 @@ fn a_crowded_try_holds_back_only_its_own_users_tries_that_cannot_yield() {
 }
 
 #[test]
-fn a_try_that_can_yield_is_wary_while_locks_refuse_over_a_twentieth_of_fresh_work() {
+fn a_try_that_can_yield_is_wary_while_locks_refuse_over_a_fifth_of_fresh_work() {
     let (in_line, deadlock) = (Abort::in_line(), Abort::new(Reason::Deadlock, ""));
     // So many commits and aborts, of tries that began so many ms ago, and then so many ms of quiet.
     for (commits, aborts, abort, age_ms, quiet_ms, is_jam) in [
         (0, 8, &in_line, 0, 0, false),
         (0, 9, &in_line, 0, 0, true),
-        (400, 19, &in_line, 0, 0, false),
-        (400, 21, &in_line, 0, 0, true),
+        (400, 79, &in_line, 0, 0, false),
+        (400, 81, &in_line, 0, 0, true),
         (0, 100, &deadlock, 0, 0, false),
         (0, 100, &in_line, 10_000, 0, false),
         (0, 100, &in_line, 0, 1000, true),
@@ -252,6 +252,23 @@ fn a_longer_round_trip_becomes_usual_unless_it_takes_seconds() {
 }
 
 #[test]
+fn a_busy_host_holds_back_no_retry_whose_lock_would_stand_idle() {
+    for (is_awaited, begun) in [(false, 0), (true, 50)] {
+        let (mut admission, now) = (Admission::new(1), Time(1 << 30));
+        (0..100).for_each(|_| admission.backlog.note_end(false, true));
+        admission.backlog.end_epoch(EPOCH, Duration::from_millis(4), 8, |_| true);
+        let (session, line) = (SessionId(1), Line::Invited { again: false, is_awaited });
+        for _ in 0..50 {
+            let begin = Begin { timeout_ms: 10_000, age: Some(1 << 29), ..Begin::default() };
+            admission
+                .queue
+                .push(now, Request { session, begin, since: now, lost_host: None, line });
+        }
+        assert_eq!(std::iter::from_fn(|| admission.poll(now, |_| false)).count(), begun);
+    }
+}
+
+#[test]
 fn an_old_retry_in_line_whose_deadline_has_passed_is_looked_at_once_and_then_refused() {
     let (mut admission, mut out) = (Admission::new(1), Outbox::default());
     let (ms, now) = (Duration::from_millis, Time(1 << 30));
@@ -260,7 +277,8 @@ fn an_old_retry_in_line_whose_deadline_has_passed_is_looked_at_once_and_then_ref
     admission.backlog.end_epoch(EPOCH, ms(4), 8, |_| true);
     let begin = Begin { timeout_ms: 30, age: Some(1 << 29), ..Begin::default() };
     let (session, since) = (SessionId(1), Time(now.0 - 30_000));
-    let request = Request { session, begin, since, lost_host: Some(1), line: Line::Invited };
+    let line = Line::Invited { again: false, is_awaited: false };
+    let request = Request { session, begin, since, lost_host: Some(1), line };
     admission.queue.push(since, request);
 
     let mut looks = 0;

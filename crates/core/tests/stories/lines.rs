@@ -36,7 +36,7 @@ fn put_in_line(stage: &mut Stage, pair: [Process; 2], tag: u64) -> Begun {
 }
 
 fn invite(stage: &mut Stage, server: Process, txns: Vec<TxnId>) {
-    stage.ask(server, ToDetector { kind: Some(Invite { txns }.into()) });
+    stage.ask(server, ToDetector { kind: Some(Invite { txns, ..Invite::default() }.into()) });
 }
 
 #[test]
@@ -99,4 +99,38 @@ fn invitations_of_unknown_tries_and_hosts_do_nothing() {
     invite(&mut stage, server, vec![txn, TxnId::none_at(2), TxnId::none_at(u32::MAX)]);
     stage.send_call(owner, None, txn, server);
     assert!(!Marks::from(hears!(stage, server, Invoke).marks).contains(Marks::INVITED));
+}
+
+#[test]
+fn a_retry_does_not_ask_again_while_its_lock_says_that_it_has_its_place() {
+    for host in [0, 1] {
+        let mut stage = Stage::new(4);
+        let pair @ [owner, server] = [stage.owner(0), stage.server(host, "s")];
+        let first = put_in_line(&mut stage, pair, 1);
+        let age = Some(first.age);
+        stage.ask(owner, Begin { tag: 1, timeout_ms: 60_000, age, ..Default::default() });
+        for _ in 0..5 {
+            stage.pass_ms(2000);
+            let invite = Invite { kept: vec![first.txn], ..Invite::default() };
+            stage.ask(server, ToDetector { kind: Some(invite.into()) });
+            assert_eq!(stage.next(owner), None);
+        }
+        stage.pass_ms(2600);
+        assert_eq!(hears!(stage, owner, Begun).tag, 1, "the lock has fallen silent");
+    }
+}
+
+#[test]
+fn in_a_jam_an_old_retry_is_backlog_only_once_it_has_been_invited_in_vain() {
+    let mut stage = Stage::new(4);
+    let pair @ [owner, server] = [stage.owner(0), stage.server(1, "s")];
+    let Begun { mut txn, age, .. } = put_in_line(&mut stage, pair, 1);
+    for is_backlog in [false, true, true] {
+        ask_to_begin(&mut stage, owner, 1, Some(age));
+        stage.pass_ms(1500);
+        let invite = Invite { txns: vec![txn], kept: vec![], gives_way: Some(true) };
+        stage.ask(server, ToDetector { kind: Some(invite.into()) });
+        txn = hears!(stage, owner, Begun).txn;
+        assert_eq!(turn_away(&mut stage, pair, txn).contains(Marks::BACKLOG), is_backlog);
+    }
 }

@@ -6,8 +6,8 @@
 //! The cap must be small. If a share *p* of a hot lock's holders wait for *q* turns at another, a hold takes
 //! 1 / (1 - *pq*) times as long as without. In the standard mix *p* is about 0.4, so three turns are a collapse.
 //! A lock that has a [line](super::line) is never short of waiters, so its queue has only the room that keeps it at work.
-//! The invited fill whatever room they are allowed, since their number grows until one is refused. So they have one more
-//! place only where the queue would not spread, or once they are old: one that needs two hot locks must get both in the end.
+//! A retry has one more place at the lock that has invited it, so that fresh work does not take its turn. Where the queue
+//! would spread, it has none at other locks until it is backlog: one that needs two hot locks must get both in the end.
 //!
 //! A try that cannot yield would lose its work. It has one more place, and is capped only while the lock is *overloaded*. That
 //! takes a lock that has lately gone to a waiter, and either a second of falling far behind, or a long queue
@@ -38,8 +38,9 @@ const CAP_MIN: usize = 2;
 const CAP_DIVISOR: usize = 20;
 /// A key is forgotten when it has not gone to a waiter for this long, or up to three times as long.
 const MEMORY: Duration = Duration::from_secs(4);
-/// A holder that has taken no lock here for this long most likely waits for another lock, or for a slow host.
-pub(super) const STUCK: Duration = Duration::from_millis(50);
+/// A holder that has taken no lock here for this long most likely waits for another lock, or for a slow host. It must be
+/// well above the usual hold on busy machines, or refusals would slow those until every holder seems stuck.
+pub(super) const STUCK: Duration = Duration::from_millis(100);
 /// Either mark says that a transaction holds a contended lock.
 const MET_A_QUEUE: Marks = Marks::BLOCKER.union(Marks::WAITED);
 
@@ -73,6 +74,8 @@ pub(super) struct Ahead {
     pub has_line: bool,
     /// So does one who is too old to be passed.
     pub has_overdue: bool,
+    /// This lock has invited the newcomer.
+    pub is_expected: bool,
 }
 
 #[derive(Debug, Default)]
@@ -80,6 +83,8 @@ struct Key {
     is_recent: bool,
     /// Its first hand-over left a long queue, and no newcomer has [`MET_A_QUEUE`] since.
     is_convoy: bool,
+    /// Until then its waiters may hold locks that others want.
+    is_one_of_several_until: Duration,
     period: Period,
     /// The sum of the last periods, in each of which more came than it served.
     streak: Streak,
@@ -114,15 +119,23 @@ impl Demand {
     }
 
     /// For every newcomer, also at a free lock. To learn only from those who must wait is too late in a stall.
-    pub fn note_request(&mut self, now: Duration, marks: Marks) {
+    pub fn note_request(&mut self, now: Duration, key: &[u8], marks: Marks) {
         if marks.intersects(MET_A_QUEUE) {
             self.spreads_until = now + MEMORY;
+            if let Some(key) = self.keys.get_mut(&self.hasher.hash_one(key)) {
+                key.is_one_of_several_until = now + MEMORY;
+            }
         }
     }
 
     /// Whether waiters may hold locks that others want.
     pub fn may_spread(&self, now: Duration) -> bool {
         now < self.spreads_until
+    }
+
+    /// The same for one key, so that a lone hot key is not taken for part of a jam.
+    pub fn is_one_of_several(&self, now: Duration, key: &[u8]) -> bool {
+        self.keys.get(&self.hasher.hash_one(key)).is_some_and(|it| now < it.is_one_of_several_until)
     }
 
     /// Whether the newcomer that was just let in is paced, and its birth host should hold work back.
@@ -146,13 +159,14 @@ impl Demand {
 
     /// For a newcomer that would have to wait.
     pub fn turns_away(&mut self, now: Duration, key: &[u8], ahead: Ahead, marks: Marks) -> bool {
-        let Ahead { turns, has_backlog, has_line, has_overdue } = ahead;
+        let Ahead { turns, has_backlog, has_line, has_overdue, is_expected } = ahead;
         let can_yield = marks.contains(Marks::CAN_YIELD);
         let mut key = self.keys.get_mut(&self.hasher.hash_one(key));
         key.iter_mut().for_each(|key| key.note_time(now));
         let room = key.as_deref().map_or(1, Key::room);
         if can_yield && marks.contains(Marks::INVITED) {
-            let has_extra_place = now >= self.spreads_until || marks.contains(Marks::BACKLOG);
+            let has_extra_place =
+                is_expected || now >= self.spreads_until || marks.contains(Marks::BACKLOG);
             return turns >= room + usize::from(has_extra_place);
         }
         if marks.contains(Marks::BACKLOG) && (can_yield || !has_backlog) {

@@ -96,7 +96,7 @@ impl OwnWaits {
     /// who have [arrived](Self::arrive).
     pub fn turns_away(&mut self, now: Duration, key: &[u8], marks: Marks) -> bool {
         self.demand.tidy(now);
-        self.demand.note_request(now, marks);
+        self.demand.note_request(now, key, marks);
         let Some(crowd) = self.crowds.get(key) else { return false };
         // The reports of these waits do not say that a queue was full, so no host would hold work back.
         let ahead = Ahead {
@@ -104,6 +104,7 @@ impl OwnWaits {
             has_backlog: crowd.backlog > 0,
             has_line: false,
             has_overdue: false,
+            is_expected: false,
         };
         self.demand.turns_away(now, key, ahead, marks - Marks::PACED)
     }

@@ -1,29 +1,29 @@
 //! Shared, add and exclusive locks with fair queues, held until their transaction ends.
 
+mod refusals;
+
 use std::{
     collections::{BTreeMap, hash_map::Entry},
     time::Duration,
 };
 
 use amalgam_wire::{
-    Abort, Reason, TxnId,
-    deadlock::{Claim, Edge, FromDetector, Invite, Standing, ToDetector},
+    TxnId,
+    deadlock::{Claim, Edge, FromDetector, Standing, ToDetector},
 };
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{
-    Acquired, Blocked, Grant, Marks, Mode, REPORT_AFTER, Rank, Reporter, Ticket,
-    demand::{Ahead, Demand, STUCK},
-    line::{Lines, Queue},
+    Acquired, Blocked, Grant, Mode, REPORT_AFTER, Rank, Reporter, Ticket,
+    demand::Demand,
+    line::Lines,
     lock::{Lock, Place},
     reports::Reports,
 };
 use crate::KeyMap;
 
 const TABLE: u32 = 0;
-/// So many of a shared lock's holders are looked at, to see whether one is stuck.
-const HOLDERS_SEEN: usize = 4;
 
 /// One server's locks, for the life of one connection to its daemon.
 ///
@@ -154,81 +154,6 @@ impl LockTable {
         while let Some(txn) = self.moved.pop() {
             self.parties.entry(txn).and_modify(|it| it.moved_at = Some(now));
         }
-    }
-
-    /// The abort with which to answer, if this lock's queue is too long to join. Ask once before each [`Self::acquire`].
-    /// The transaction keeps its place, and its retry begins when the queue has room.
-    pub fn refusal(
-        &mut self,
-        now: Duration,
-        txn: TxnId,
-        rank: Rank,
-        key: &Bytes,
-        mode: Mode,
-    ) -> Option<Abort> {
-        let mut marks = rank.marks;
-        // The backlog's place in the queue is for the oldest, and for those that are invited.
-        let is_uninvited = marks.contains(Marks::CAN_YIELD) && !marks.contains(Marks::INVITED);
-        if is_uninvited && self.lines.has_older(key, rank.age) {
-            marks.remove(Marks::BACKLOG);
-        }
-        let ahead = self.ahead_of(now, txn, key, mode, marks)?;
-        // Ages come from the clocks of birth hosts, which may differ. So they alone keep nobody out of an empty queue.
-        let has_overdue = self.lines.has_overdue(key, rank.age)
-            && (ahead.turns > 0 || self.lines.has_stood_long(now, key));
-        self.note_time(now);
-        // Slow readers can keep a lock stuck for ever, so the oldest may wait when it asks again by itself.
-        let has_turn = self.lines.expects(key, txn, rank.age)
-            || is_uninvited && marks.contains(Marks::BACKLOG);
-        let is_put_off = marks.contains(Marks::WARY | Marks::CAN_YIELD)
-            && is_stuck(self.locks.get(key), &self.parties, now)
-            && (ahead.turns > 0 || !has_turn);
-        if !self.demand.turns_away(now, key, Ahead { has_overdue, ..ahead }, marks) && !is_put_off {
-            None
-        } else if marks.contains(Marks::CAN_YIELD) && self.lines.join(now, key, txn, rank, mode) {
-            Some(Abort::in_line())
-        } else {
-            Some(Abort::new(Reason::Overload, "a lock's queue is too long"))
-        }
-    }
-
-    /// Whether there is a [`Self::refusal`], for a server that makes its own abort. No place is kept,
-    /// so the retry comes after a random pause.
-    pub fn turns_away(
-        &mut self,
-        now: Duration,
-        txn: TxnId,
-        key: &Bytes,
-        mode: Mode,
-        marks: Marks,
-    ) -> bool {
-        let ahead = self.ahead_of(now, txn, key, mode, marks);
-        ahead.is_some_and(|ahead| self.demand.turns_away(now, key, ahead, marks))
-    }
-
-    /// Notes a request, and says who is ahead of it. `None` unless it is a newcomer that would have to wait.
-    fn ahead_of(
-        &mut self,
-        now: Duration,
-        txn: TxnId,
-        key: &Bytes,
-        mode: Mode,
-        marks: Marks,
-    ) -> Option<Ahead> {
-        let lock = self.locks.get(key);
-        let is_queued = || self.parties.get(&txn).is_some_and(|it| it.claims.contains_key(key));
-        if lock.is_some_and(|lock| lock.held_by(txn).is_some() || is_queued()) {
-            return None;
-        }
-        self.demand.note_request(now, marks);
-        let (lock, may_spread) = (lock?, self.demand.may_spread(now));
-        let turns = lock.turns_before(mode)?;
-        Some(Ahead {
-            turns: if may_spread { lock.weigh(turns, mode) } else { turns },
-            has_backlog: lock.has_backlog(),
-            has_line: self.lines.has_waiting(key),
-            has_overdue: false,
-        })
     }
 
     /// Takes a lock only if that needs no wait.
@@ -547,11 +472,6 @@ impl LockTable {
     }
 }
 
-fn is_stuck(lock: Option<&Lock>, parties: &FxHashMap<TxnId, Party>, now: Duration) -> bool {
-    let holders = lock.into_iter().flat_map(Lock::holders).take(HOLDERS_SEEN);
-    holders.filter_map(|it| parties.get(&it.txn)?.moved_at).any(|at| now >= at + STUCK)
-}
-
 impl Party {
     fn wait_for(&mut self, key: &Bytes) -> Option<&mut Wait> {
         self.waits.get_mut(self.claims.get(key)?)
@@ -583,14 +503,9 @@ impl Reporter for LockTable {
                 lock.report(&key, place, &mut self.reports);
             }
         }
-        self.reports.poll().or_else(|| {
-            let txns = self.lines.invite(now, |key| Queue {
-                turns: self.locks.get(key).and_then(|it| it.turns_before(Mode::Exclusive)),
-                room: self.demand.room(key),
-                is_stuck: is_stuck(self.locks.get(key), &self.parties, now),
-            });
-            (!txns.is_empty()).then(|| ToDetector { kind: Some(Invite { txns }.into()) })
-        })
+        self.reports
+            .poll()
+            .or_else(|| Some(ToDetector { kind: Some(self.poll_invite(now)?.into()) }))
     }
 
     fn wake_at(&self) -> Option<Duration> {

@@ -48,10 +48,14 @@ class ToDetector(_message.Message):
     def __init__(self, report: _Optional[_Union[Report, _Mapping]] = ..., checked: _Optional[_Union[Checked, _Mapping]] = ..., invite: _Optional[_Union[Invite, _Mapping]] = ...) -> None: ...
 
 class Invite(_message.Message):
-    __slots__ = ("txns",)
+    __slots__ = ("txns", "kept", "gives_way")
     TXNS_FIELD_NUMBER: _ClassVar[int]
+    KEPT_FIELD_NUMBER: _ClassVar[int]
+    GIVES_WAY_FIELD_NUMBER: _ClassVar[int]
     txns: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
-    def __init__(self, txns: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
+    kept: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
+    gives_way: bool
+    def __init__(self, txns: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., kept: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., gives_way: _Optional[bool] = ...) -> None: ...
 
 class FromDetector(_message.Message):
     __slots__ = ("check",)

@@ -182,6 +182,7 @@ fn note_abort(cx: &mut TxnContext, txn: TxnId, abort: &Abort) {
     let (reason, detail) = (abort.reason().word(), abort.detail.as_str());
     match abort.reason() {
         Reason::Requested | Reason::Vetoed => tracing::debug!(%txn, reason, detail, "aborted"),
+        Reason::Overload if abort.is_in_line() => tracing::debug!(%txn, reason, detail, "aborted"),
         Reason::Deadlock => {
             let cycle = || abort.cycle.iter().map(|wait| wait.waiter).take(16).collect::<Vec<_>>();
             tracing::info!(%txn, reason, detail, cycle = ?cycle(), "aborted");

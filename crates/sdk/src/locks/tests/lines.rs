@@ -12,6 +12,8 @@ struct Counter {
     /// The invited, and the turn in which each comes back.
     on_their_way: VecDeque<(u64, u64)>,
     travel_turns: u64,
+    /// Of all who ask in [`Self::play`].
+    marks: Marks,
     /// Those that are older have given up.
     gone_before: u64,
     /// In the order in which they were let in.
@@ -51,13 +53,11 @@ impl Counter {
                         .extend(live.map(|it| (self.turn + self.travel_turns, it.sequence)));
                 }
             }
-            (0..newcomers(self.turn)).for_each(|it| self.ask(1000 * self.turn + it, FRESH));
+            (0..newcomers(self.turn)).for_each(|it| self.ask(1000 * self.turn + it, self.marks));
             while let Some((_, who)) = self.on_their_way.pop_front_if(|it| it.0 <= self.turn) {
                 let is_old = self.turn - who / 1000 >= 100;
-                self.ask(
-                    who,
-                    if is_old { Marks::INVITED | Marks::BACKLOG } else { Marks::INVITED },
-                );
+                let marks = if is_old { Marks::INVITED | Marks::BACKLOG } else { Marks::INVITED };
+                self.ask(who, marks | self.marks);
             }
         }
     }
@@ -210,7 +210,7 @@ fn where_a_queue_would_spread_only_an_old_one_of_the_invited_waits_behind_anothe
 #[test]
 fn a_wary_try_waits_in_line_while_the_holder_is_stuck_and_is_invited_when_that_lets_go() {
     for (turns, marks, is_let_in) in
-        [(4, Marks::WARY, true), (5, Marks::empty(), true), (5, Marks::WARY, false)]
+        [(9, Marks::WARY, true), (10, Marks::empty(), true), (10, Marks::WARY, false)]
     {
         let mut key = Counter::default();
         key.ask(1, FRESH);
@@ -229,7 +229,7 @@ fn a_wary_try_waits_in_line_while_the_holder_is_stuck_and_is_invited_when_that_l
 fn the_oldest_wary_try_that_asks_again_by_itself_may_wait_behind_a_stuck_holder() {
     let mut key = Counter::default();
     key.ask(1, FRESH);
-    key.turn = 5;
+    key.turn = 10;
     [2, 3].into_iter().for_each(|who| key.ask(who, Marks::WARY));
     key.turn = 255;
     [3, 2].into_iter().for_each(|who| key.ask(who, Marks::WARY | Marks::BACKLOG));
@@ -260,4 +260,89 @@ fn slow_readers_do_not_starve_wary_writers_although_the_oldest_in_line_have_give
         }
     }
     assert_eq!((invited, key.inside), (vec![1, 2, writer], vec![writer]));
+}
+
+/// The marks of tries in a jam of many locks.
+const IN_A_JAM: Marks = Marks::WARY.union(Marks::WAITED);
+
+/// A backlog of 600, and then so many turns with fresh work in so many of ten. Gives how many are turned away and served meanwhile.
+fn beside_a_backlog(marks: Marks, turns: u64, fresh_in_ten: u64) -> (usize, usize) {
+    let mut key = Counter { marks, travel_turns: 1, ..Counter::default() };
+    key.play(1, |_| 600);
+    key.play(100, |_| 0);
+    let (refusals, served) = (key.refusals, key.served.len());
+    key.play(turns, |turn| u64::from(turn * 7 % 10 < fresh_in_ten));
+    (key.refusals - refusals, key.served.len() - served)
+}
+
+#[test]
+fn in_a_jam_a_line_leaves_the_queue_to_fresh_work() {
+    let (eager, _) = beside_a_backlog(Marks::WAITED, 500, 7);
+    let (refusals, served) = beside_a_backlog(IN_A_JAM, 500, 7);
+    assert!(eager > 100 && refusals < eager / 5, "{refusals} refusals, against {eager}");
+    assert!(served > 400, "{served} were served");
+}
+
+#[test]
+fn a_lone_hot_key_is_kept_at_work_however_much_it_turns_away() {
+    for fresh_in_ten in [3, 7, 10] {
+        let calm = beside_a_backlog(FRESH, 500, fresh_in_ten);
+        assert_eq!(beside_a_backlog(Marks::WARY, 500, fresh_in_ten), calm);
+    }
+}
+
+#[test]
+fn a_line_that_no_fresh_work_comes_to_stops_giving_way() {
+    let (_, served) = beside_a_backlog(IN_A_JAM, 400, 0);
+    assert!(served >= 395, "{served} were served");
+}
+
+#[test]
+fn in_a_jam_the_oldest_keeps_a_share_of_a_lock_that_never_falls_free() {
+    let mut key = Counter { marks: IN_A_JAM, ..Counter::default() };
+    key.play(1, |_| 200);
+    key.play(1000, |_| 2);
+    let oldest = key.served.iter().filter(|it| it.0 < 2000).count();
+    assert!(oldest >= 10, "{oldest} were served");
+}
+
+#[test]
+fn a_retry_has_a_place_at_the_lock_that_has_invited_it_although_fresh_work_came_first() {
+    let mut key = Counter { marks: Marks::WAITED, travel_turns: 9, ..Counter::default() };
+    key.play(1, |_| 4);
+    key.play(2, |_| 0);
+    assert_eq!(Vec::from_iter(key.on_their_way.iter().map(|it| it.1)), [1003]);
+    key.ask(3000, Marks::WAITED);
+    key.ask(3001, Marks::WAITED | Marks::INVITED);
+    key.ask(1003, Marks::WAITED | Marks::INVITED);
+    assert_eq!(key.inside, [1002, 3000, 1003]);
+}
+
+#[test]
+fn a_line_tells_those_in_it_every_two_seconds_that_they_still_are() {
+    let mut key = Counter::default();
+    key.play(1, |_| 5);
+    let mut told = Vec::new();
+    while let Some(now) = key.table.wake_at().filter(|&at| at < ms(5000)) {
+        while let Some(request) = key.table.poll_detector(now) {
+            if let Some(to_detector::Kind::Invite(invite)) = request.kind {
+                told.push((now, invite.txns, invite.kept));
+            }
+        }
+    }
+    assert_eq!(told, [2010, 4010].map(|at| (ms(at), vec![], vec![txn(1003), txn(1004)])));
+}
+
+#[test]
+fn a_wary_try_is_invited_in_the_end_although_nothing_happens_at_its_lock() {
+    let mut key = Counter::default();
+    key.ask(1, FRESH);
+    key.turn = 10;
+    key.ask(2, Marks::WARY);
+    let invited =
+        [2100, 4100].map(|at| match key.table.poll_detector(ms(at)).and_then(|it| it.kind) {
+            Some(to_detector::Kind::Invite(invite)) => invite.txns,
+            other => panic!("{other:?}"),
+        });
+    assert_eq!(invited, [vec![], vec![txn(2)]]);
 }

@@ -1,0 +1,1 @@
+# In a jam, a line gives way to fresh work
