@@ -264,3 +264,13 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [No scans](no-scans.md) | How does an event find its transactions? | By an index that may name too many |
 | [One pager](one-pager.md) | How is bulk data copied over a slow link? | In pages that follow the link's speed |
 | Changed tests, of [the gate](changed-tests-gate.md), [rollbacks](changed-tests-rollbacks.md), [Java](changed-tests-java.md), [frameworks](changed-tests-frameworks.md), [limits](changed-tests-limits.md), [stores](changed-tests-stores.md), [joins](changed-tests-joins.md), [PostgreSQL](changed-tests-postgres.md) and [the operator's tools](changed-tests-operator.md) | Is each as strict as before? | Each change, with its reason |
+| Changed tests, of [connectors](changed-tests-connectors.md) and [copies and clones](changed-tests-copies-and-clones.md) | Is each as strict as before? | Each file says |
+| [Stamps](stamps.md) | How can no handler see a mix? | By rules that hold in a model. Their code is unfinished |
+
+## Speed after 0.4.0
+| entry | question | answer |
+| --- | --- | --- |
+| [Speed on 56 machines](speed-on-56-machines.md) | Where does the time go, and what did the changes gain together? | |
+| [Lines give way](giving-way.md) | How do keys past their limit spare the rest? | In a jam, a line invites a retry only when its lock falls free |
+| [Calls name terms](calls-name-terms.md) | How does a failed host make less news? | One piece covers all the calls that it leaves unanswered |
+| Changed tests, of [lines](changed-tests-lines.md), [links](changed-tests-links.md) and [named terms](changed-tests-named-terms.md) | Is each as strict as before? | Each file says |

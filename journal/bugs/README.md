@@ -11,13 +11,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [No backup can be taken while a running host is out of reach, or an added host's guardian is down](backup-needs-every-running-host.md) | open |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
-|  | [A clone that boots beside its running original can lose a commit beside a bad disk](booted-clone-with-a-generation.md) | open |
 |  | [A handler that has not joined, and takes every path below its own, does its work for the handshake](catch-all-handler-works-for-the-handshake.md) | open |
 |  | [A daemon stops all the transactions of a lost server in one turn](crowd-is-stopped-in-one-turn.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [A fleet of hundreds can jam under full load when many hosts fail or starve at once](deaths-still-swamp-a-wide-fleet.md) | open |
 |  | [An asyncio owner that reads `tx.id` before its first reply can fail with no fault, beside a large call](early-id-fails-beside-large-calls.md) | open |
-|  | [A cluster that is restored in place to before its first start repeats its ids](first-run-repeats-ids.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [Threads that share a gateway's handle lose an update if each reads by one call and writes by another](gateway-threads-lose-an-update.md) | open |
 |  | [A handler on a rolled-back machine, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | open |
@@ -41,23 +39,18 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [When birth hosts die under load, their callers have waited 4.5 s, and bystanders 3 s](lost-birth-hosts-delay-bystanders.md) | open |
 |  | [With four replicas, a rolled-back ward beside a lost disk can stall its group](lost-disk-between-two-branches.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
-|  | [When hundreds of hot keys are past their limit, transactions on cool keys wait too](many-hot-keys-hold-up-cool-ones.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | open |
 |  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | open |
 |  | [A service without a standby that has outgrown its disk refuses all writes, and `status` does not show it](outgrown-service-is-not-shown.md) | open |
-|  | [A FastAPI dependency that owns a transaction sends 200 before its commit, unless it has the right scope](owning-dependency-answers-before-its-commit.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
 |  | [Two copies of a program with several names can each get some, if the running one is paused for over 3 s while its daemon restarts](paused-holder-loses-some-of-its-names.md) | open |
 |  | [A planned move of a service aborts the transactions that take over 50 ms as `failure`](planned-move-aborts-its-users.md) | open |
 |  | [Far past the limit of a key with early locks, most plans use up their tries](plans-far-past-the-limit-spend-their-tries.md) | open |
-|  | [Unless told otherwise, the PostgreSQL adapter does not verify its server, and goes on without TLS](postgres-default-tls-verifies-nothing.md) | open |
 |  | [A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline](postgres-deferred-wait-times-out.md) | open |
 |  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | open |
 |  | [A PostgreSQL statement that locks a whole table waits until maintenance of that table has ended](postgres-maintenance-holds-up-a-scan.md) | open |
-|  | [A new PostgreSQL table can hide one that an open transaction has read, if that is not in `public` or in the migration's search path](postgres-name-changes-its-meaning.md) | open |
 |  | [The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`](postgres-orm-read-after-commit-is-refused.md) | open |
-|  | [A PostgreSQL aggregate or join can count a row that a session which bypasses the adapter adds and removes while that statement runs](postgres-outside-row-comes-and-goes.md) | open |
 |  | [Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late](postgres-rows-thrash.md) | open |
 |  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | open |
 |  | [After a power loss that leaves a host down, its groups open 850 ms later than they once did](power-loss-waits-a-second-for-a-dead-host.md) | open |
@@ -70,7 +63,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | open |
 |  | [With six replicas, a VM rollback beside a reboot can stall the group](reboot-between-two-branches.md) | open |
 |  | [With four replicas, a reboot just after a change of members can stall the group](restart-in-an-unannounced-handover.md) | open |
-|  | [Three logs of a group whose files are restored from backups lose a commit unnoticed, if their machines have rebooted](restored-files-go-unnoticed.md) | open |
 |  | [Restoring a survivor just after `fleet reopen` can stall the group](restored-survivor-stalls-its-newcomers.md) | open |
 |  | [A flow can still overwrite what its own call has changed in the background](setter-that-reads-overwrites-a-background-call.md) | open |
 |  | [A worker that gets a handler's write past the standard queues can apply it after the abort](shared-helper-writes-after-an-abort.md) | open |
@@ -90,6 +82,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A disk that suddenly has no more room can keep its host closed, if the log's ledgers are larger than its spares](trim-was-skipped-or-too-short.md) | open |
 |  | [Two bad disks and a power loss can stall a group of four although all its hosts are back](two-bad-disks-beside-a-laggard.md) | open |
 |  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | open |
+|  | [A plain ASGI middleware that owns a transaction can send 200 before its commit, where the Python package has no hook](unhooked-server-answers-before-its-commit.md) | open |
 |  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | open |
 |  | [A Rust or Java owner that does not wait for its task commits the half that is done](unseen-helper-commits-half.md) | open |
 |  | [A write that the Python package does not watch commits by itself, and stays after the abort around it](unwatched-python-write-commits-alone.md) | open |
@@ -161,6 +154,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`bench` reported cycles "without a victim" that had never closed](bench-counts-cycles-that-never-closed.md) | fixed |
 |  | [A blocking Python owner loses the update of a pool's job that runs beside it](blocking-owner-loses-its-jobs-update.md) | fixed |
 |  | [A blocking `tx.request` outlasts its deadline](blocking-request-outlasts-its-deadline.md) | fixed |
+|  | [A clone that booted beside its running original could lose a commit beside a bad disk](booted-clone-with-a-generation.md) | fixed |
 |  | [With three replicas, a branch that gave way to a snapshot was dropped in silence, or mixed into the other](branch-dropped-for-a-snapshot.md) | fixed |
 |  | [A burst of deaths or of closed connections froze a daemon for up to 40 s](burst-of-events-freezes-a-daemon.md) | fixed |
 |  | [A Rust server takes quadratic time when thousands of its handlers go on at once](burst-of-handlers-is-quadratic.md) | fixed |
@@ -326,6 +320,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [A guardian whose first round trip met a stall delayed takeovers by most of a second](first-round-trip-met-a-stall.md) | fixed |
+|  | [A cluster that was restored in place to before its first start repeated its ids](first-run-repeats-ids.md) | fixed |
 |  | [With five replicas the alerts came one failure too late](five-replicas-lose-their-majority-unalerted.md) | fixed |
 |  | [A flow may change a row that another has read, by an unlocked function or by giving it another key](flows-miss-two-kinds-of-postgres-write.md) | fixed |
 |  | [A Python client that follows a handler's redirect makes `transact` retry until its patience ends](followed-redirect-is-retried.md) | fixed |
@@ -538,9 +533,11 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The simulator called a server late at the instant at which it woke from a pause](judge-looked-as-a-server-woke.md) | fixed |
 |  | [The simulator called a host well although its disk had just refused it a file](judge-missed-a-brief-full-disk.md) | fixed |
 |  | [The simulator's judge did not see fences that go through a relay](judge-missed-relayed-fences.md) | fixed |
+|  | [The simulator said that a host with an abandoned learner keeps too much](judge-omits-a-learners-entries.md) | fixed |
 |  | [The simulator said that a nearly full disk keeps too much](judge-undercounts-long-numbers.md) | fixed |
 | L5 | [The files of a damaged log were deleted while they were the last copy](kept-files-deleted.md) | fixed |
 |  | [Python fails with "too many values to unpack" if an idempotency key's store is a service's name](key-store-takes-no-service-name.md) | fixed |
+|  | [A host that had missed the removal of all its guardians believed their keys, although true hosts were in reach](keys-of-all-guardians-need-only-answer-first.md) | fixed |
 |  | [After a relay is killed, its slow delivery runs on, and lands after later events.](killed-relays-delivery-lands-after-later-events.md) | fixed |
 | H9 | [Nothing kept a knot from growing until its cycles outlasted 3 s](knots-have-no-limit.md) | fixed |
 | H9 | [A deadlock of tens of thousands of waits could be broken late, above all on hosts with only part of a core](knots-on-starved-hosts.md) | fixed |
@@ -610,6 +607,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Lowering `log_mib` below the size of a store closed it at each write](lowered-limit-closes-a-store-at-each-write.md) | fixed |
 |  | [A step of the installation ran a program that the Debian package lacks](manual-needs-a-program-that-the-package-lacks.md) | fixed |
 |  | [The manual's examples of `restore` and `rescue` failed for a cluster with six replicas](manuals-restore-fails-with-six-replicas.md) | fixed |
+|  | [When hundreds of hot keys are past their limit, transactions on cool keys wait too](many-hot-keys-hold-up-cool-ones.md) | fixed |
 | S5 | [Many servers of one user could keep a cycle of their callers standing](many-liars-can-shield-a-cycle.md) | fixed |
 | S6 | [A local user who could write the map's files could become the cluster's authority](map-open-to-others.md) | fixed |
 |  | [Any local user could take a daemon's marker away, and a run without one left an earlier marker standing](marker-directory-taken.md) | fixed |
@@ -689,6 +687,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A guardian that a dead copy of its host had outbid stayed out in spite of the operator's word and the site's setting](outbid-guardian-ignores-the-word.md) | fixed |
 |  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | fixed |
 | W14 | [Outcomes were forgotten early when a host came back with another clock](outcomes-forgotten-early.md) | fixed |
+|  | [A middleware that owns a transaction sends 200 before its commit, if it belongs to a route or a mount, or wraps the whole application](outer-middleware-answers-before-its-commit.md) | fixed |
 |  | [Middleware outside `Join` turns a rejection into a success, and half of a transaction commits](outer-middleware-changes-a-calls-ending.md) | fixed |
 | H21 | [A log that was mostly garbage was read whole before its host voted](overgrown-log-delays-a-vote.md) | fixed |
 |  | [A call that appends to a key between its read and its `put` can overwrite a parallel call's update](own-append-hides-an-outdated-read.md) | fixed |
@@ -700,6 +699,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Python owner beside its own task, and greenlets, are vetoed even under `transact`](owner-and-child-are-vetoed-for-good.md) | fixed |
 |  | [After a VM rollback and a power loss, an owner can be told that its calls committed when others did](owner-is-told-of-another-historys-calls.md) | fixed |
 |  | [A handler's pool job could outlive its abort if an owner began later in the same Python process](owners-hook-hides-a-handlers-job.md) | fixed |
+|  | [A FastAPI dependency that owns a transaction sends 200 before its commit, unless it has the right scope](owning-dependency-answers-before-its-commit.md) | fixed |
 |  | [A FastAPI middleware that owns a transaction around `call_next` is always vetoed](owning-middleware-is-always-vetoed.md) | fixed |
 |  | [The udev rule waited for a reboot, and probes failed with only IPv6](package-and-container-miss-devices.md) | fixed |
 |  | [On a link of 5 Mbit/s, every second page held the link up for 420 ms](pagers-window-swings-on-a-thin-link.md) | fixed |
@@ -771,6 +771,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`DEALLOCATE ALL` spoiled a connection for later transactions](postgres-deallocate.md) | fixed |
 | H20 | [The adapter panicked if its login role had a default role](postgres-default-role.md) | fixed |
 |  | [A default or a check that gave a query to one of PostgreSQL's own functions read without a lock](postgres-default-runs-a-query.md) | fixed |
+|  | [Unless told otherwise, the PostgreSQL adapter does not verify its server, and goes on without TLS](postgres-default-tls-verifies-nothing.md) | fixed |
 | W4 | [A deferred constraint missed an acknowledged commit](postgres-deferred-constraint-is-stale.md) | fixed |
 |  | [A deferred constraint was satisfied by a transaction that came after its own](postgres-deferred-constraint-sees-a-mix.md) | fixed |
 |  | [A deferred trigger ran under the settings of another call](postgres-deferred-trigger-gets-wrong-settings.md) | fixed |
@@ -816,6 +817,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With more transactions than connections, Django's requests committed nothing](postgres-login-jams-a-full-pool.md) | fixed |
 | H10 | [A cycle through the pool outlived all its victims](postgres-long-queue-for-the-pool.md) | fixed |
 |  | [An INSERT of several megabytes held up the proxy's other clients for seconds again](postgres-long-script-is-read-many-times.md) | fixed |
+|  | [A new PostgreSQL table can hide one that an open transaction has read, if that is not in `public` or in the migration's search path](postgres-name-changes-its-meaning.md) | fixed |
 |  | [A commit through the proxy raised no error and stored nothing, after a nested block had failed](postgres-nested-block-loses-the-commit.md) | fixed |
 | W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](postgres-new-column.md) | fixed |
 |  | [After `ALTER ROLE .. SET`, transactions got the old or the new default by chance](postgres-new-default-reaches-some-transactions.md) | fixed |
@@ -828,6 +830,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](postgres-old-value-behind-a-scan.md) | fixed |
 |  | [A `--restored-without` that was left in place excused the next restore of the table too](postgres-old-word-excuses-a-new-loss.md) | fixed |
 |  | [An ORM's read after its commit hung until the request's deadline](postgres-orm-read-after-commit-hangs.md) | fixed |
+|  | [A PostgreSQL aggregate or join can count a row that a session which bypasses the adapter adds and removes while that statement runs](postgres-outside-row-comes-and-goes.md) | fixed |
 |  | [A transaction could see a row that a bypassing session had added to its set and later removed, and still commit](postgres-outside-row-is-a-phantom.md) | fixed |
 |  | [`NOWAIT` and `pg_try_advisory_xact_lock` met the locks of a commit that had been acknowledged](postgres-own-commit-still-holds-its-locks.md) | fixed |
 |  | [Two parallel SQL calls lost an update if the first had read it only within a write](postgres-parallel-calls-lose-an-unshown-read.md) | fixed |
@@ -951,6 +954,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Python request was told of a veto while its transaction committed without it](python-veto-after-commit.md) | fixed |
 | L8 | [A Python server lost the write of a late call in a transaction that committed](python-voided-vote.md) | fixed |
 |  | [In Python, a write on a connection that had not joined stayed after an abort, and each retry repeated it](python-write-beside-a-transaction-commits-alone.md) | fixed |
+|  | [A write by psycopg2, in a function, in a greenlet or beside a `def` dependency stays after the abort around it](python-write-passes-by-psycopg2-or-a-dependency.md) | fixed |
 |  | [A worker that takes its items by `asyncio.wait_for` applies a write after the abort](queued-write-escapes-by-wait-for.md) | fixed |
 |  | [A Python server's worker applies a queued write after its transaction has aborted](queued-write-outlives-its-abort.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](quota-took-the-reserve.md) | fixed |
@@ -1066,6 +1070,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`restore --machines` shifted every host if an edge host was not the last](restore-shifts-hosts-off-their-machines.md) | fixed |
 |  | [Copies of different times were served as one state](restore-shows-a-mix.md) | fixed |
 |  | [`restore --service` made a copy of a listed service that every client could call](restored-copy-has-no-list.md) | fixed |
+|  | [Three logs of a group whose files were restored from backups lost a commit unnoticed, if their machines had rebooted](restored-files-go-unnoticed.md) | fixed |
 |  | [A restored cluster counts every host that was ever removed as silent](restored-fleet-counts-removed-hosts-as-silent.md) | fixed |
 |  | [A restored fleet forgot the outcomes that its next unsettled host needed](restored-fleet-forgets-an-unsettled-outcome.md) | fixed |
 |  | [A restored founding disk hid a lost one, and commits vanished without a word](restored-founder-hides-a-lost-disk.md) | fixed |
@@ -1084,6 +1089,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [At a key with a steady crowd, some owners ran out of patience while later ones committed](retries-starved-at-a-steady-key.md) | fixed |
 |  | [The retry of Rust's `transact` commits the lost update that its first try was vetoed for](retry-commits-the-race-of-futures.md) | fixed |
 |  | [The retry of a blocking Python owner commits the lost update of its one greenlet or thread](retry-loses-the-update-of-an-owners-greenlet.md) | fixed |
+|  | [An ASGI middleware that uses `transact` answers 500 for a transaction that has committed at its second try](retrying-middleware-fails-a-commit.md) | fixed |
 |  | [With six replicas, a second use of an added host's first disk beside two lost disks could lose commits](reused-founder-hides-lost-disks-of-six.md) | fixed |
 |  | [An owner can be handed the response of one run of a handler while another run commits](reverted-bearer-responds-twice.md) | fixed |
 |  | [A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction](reverted-reader-hears-two-answers.md) | fixed |
@@ -1319,6 +1325,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Two hosts that had never run blocked each other's removal](unstarted-hosts-block-each-others-removal.md) | fixed |
 |  | [Four hosts that rebooted stayed closed if two hosts had been added and had not started yet](unstarted-hosts-keep-the-cluster-closed.md) | fixed |
 |  | [One unused function that calls `set_config` makes the proxy veto parallel calls that only read.](unused-function-vetoes-parallel-calls.md) | fixed |
+|  | [A Java thread, or a Python task that calls by threads, is left between two steps at the commit](unwaited-thread-commits-half.md) | fixed |
 |  | [After an upgrade, a reopening waited for its dead ward until every daemon had restarted once more](upgraded-hosts-passed-for-moved.md) | fixed |
 |  | [Several users together could fill the 256 MiB of calls that one server has yet to answer](users-fill-a-servers-calls.md) | fixed |
 |  | [A key that another user has used returns that user's result, and the work is not done](users-share-idempotency-keys.md) | fixed |
