@@ -18,7 +18,7 @@ from starlette.middleware import Middleware
 from starlette.routing import Mount, Route
 from web_owners import order, owning
 
-from amalgam import AsyncHost, Conflict, Vetoed
+from amalgam import AsyncHost, Conflict, Refused, Timeout, Vetoed
 
 pytestmark = pytest.mark.anyio
 
@@ -217,6 +217,26 @@ def test_under_uvicorn_a_response_waits_for_a_middleware_around_its_application(
     assert httpx.get(f"{url}/order/aborts", timeout=60, trust_env=False).status_code == 500
     assert httpx.get(f"{url}/order/commits", timeout=60, trust_env=False).text == "1"
     assert once(host, 1, "inventory", "count tea") == "1"
+
+
+@pytest.mark.parametrize("event", [b"data: tick\n\n", bytes(1 << 20)], ids=["small", "large"])
+async def test_an_endless_stream_that_waits_for_a_commit_is_refused(cluster, event):
+    is_small = len(event) < 100
+    app, host = FastAPI(), AsyncHost(cluster.socket(0), timeout=5 if is_small else 60)
+
+    async def transaction():
+        async with host.transaction():
+            yield
+
+    async def events():
+        while True:
+            yield event
+            await asyncio.sleep(0.01)
+
+    app.get("/", dependencies=[Depends(transaction)])(lambda: StreamingResponse(events()))
+    async with host, httpx.AsyncClient(transport=httpx.ASGITransport(app)) as client:
+        with pytest.raises(Timeout if is_small else Refused, match="streamed response"):
+            await client.get("http://shop/")
 
 
 class Stands(Exception):

@@ -8,12 +8,13 @@ dependency.
 
 import functools
 import sys
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, MutableMapping
 from contextlib import AbstractContextManager, asynccontextmanager, contextmanager
 from typing import Any
 
 from ._bodies import STREAM_BYTES_MAX
-from ._errors import Refused
+from ._errors import Refused, Timeout
 from ._imports import after_import
 from ._scope import Scope, borrowed, innermost
 
@@ -23,6 +24,10 @@ _App = Callable[[_Message, Any, _Send], Awaitable[None]]
 
 #: In a request's ASGI scope: the `_Response` outside the middleware that it is passing.
 _ENCLOSING = "amalgam.response"
+_STREAM = (
+    "a streamed response waits for the commit, and {}: end the transaction before the response, "
+    'as by `Depends(.., scope="function")`, or begin it within the stream'
+)
 
 
 class _Response:
@@ -65,10 +70,10 @@ class _Response:
     def _hold(self, message: _Message) -> None:
         size = len(message.get("body", b""))
         if size and self._bytes and self._bytes + size > STREAM_BYTES_MAX:
-            raise Refused(
-                f"a streamed response waits for the commit, and is over {STREAM_BYTES_MAX} bytes: "
-                "end the transaction before the response, or begin it within the stream"
-            )
+            raise Refused(_STREAM.format(f"is over {STREAM_BYTES_MAX} bytes"))
+        # An endless stream of small events would take days to get that far.
+        if message.get("more_body") and any(map(_is_overdue, self._owners)):
+            raise Timeout(_STREAM.format("has outlasted the transaction's deadline"))
         self._bytes += size
         self._held.append(message)
 
@@ -89,6 +94,10 @@ class _Response:
     async def _release(self) -> None:
         for message in self._held:
             await self._send(message)
+
+
+def _is_overdue(owner: Scope) -> bool:
+    return not owner.has_ended and owner.deadline < time.monotonic()
 
 
 def _hold_for_dependencies(routing: Any) -> None:

@@ -272,6 +272,7 @@ class Host:
         try:
             try:
                 tx._scope = scope = Scope(self._host.socket)
+                scope.deadline = tx._deadline
                 with entered(scope):
                     yield Transaction(tx)
                 scope.ensure_none_refused()

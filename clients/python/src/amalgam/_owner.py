@@ -383,6 +383,7 @@ class AsyncHost:
                 await tx._prove_id()
             try:
                 tx._scope = scope = Scope(self.socket)
+                scope.deadline = tx._deadline
                 with entered(scope):
                     yield tx
                 scope.ensure_none_refused()

@@ -4,6 +4,7 @@ See journal/unjoined-writes-in-python.md.
 """
 
 import functools
+import math
 import os
 import threading
 from collections.abc import Iterator
@@ -61,6 +62,8 @@ class Scope:
         self.has_ended = self.has_committed = False
         #: Why an owner's block has not committed, unless that was the program's own exception.
         self.failure: Error | None = None
+        #: When an owner's transaction can no longer commit, by the monotonic clock.
+        self.deadline = math.inf
         self._has_refused = False
 
     def refuse_write(self, cause: Exception | None = None) -> NoReturn:

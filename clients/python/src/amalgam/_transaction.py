@@ -145,6 +145,8 @@ class AsyncTransaction(AsyncCaller):
             self._txn, self._is_over = self._txn._replace(sequence=NEVER_ISSUED), False
             return
         self._txn, self._deadline = id_from_wire(heir.txn), deadline_after(timeout)
+        if self._scope:
+            self._scope.deadline = self._deadline
         self._is_over, self._ending = False, None
         self._identity = Identity(is_proved=True)
 
