@@ -25,6 +25,7 @@ pub mod rights;
 mod servers;
 pub mod shares;
 mod stopping;
+mod stragglers;
 mod txn;
 
 pub use amalgam_replica::{

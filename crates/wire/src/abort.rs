@@ -18,6 +18,17 @@ impl Abort {
         self.reason() == Reason::Overload && self.detail == IN_LINE
     }
 
+    /// The refusal of a call to a host that cannot keep up. The retry waits until that has room for it.
+    pub fn behind(host: HostId) -> Self {
+        let detail = format!("host {host} cannot keep up, so a retry waits for its turn");
+        Self { lost_host: Some(host), ..Self::new(Reason::Overload, detail) }
+    }
+
+    /// Whether it is [such a refusal](Self::behind).
+    pub fn is_behind(&self) -> bool {
+        self.reason() == Reason::Overload && self.lost_host.is_some()
+    }
+
     /// An abort with no cycle attached.
     pub fn new(reason: Reason, detail: impl Into<String>) -> Self {
         Self { reason: reason.into(), detail: detail.into(), ..Self::default() }

@@ -129,7 +129,6 @@ fn a_starved_host_whose_work_costs_nothing_is_deposed_once_at_most() {
 }
 
 #[test]
-#[should_panic(expected = "stands: starved-host-is-deposed-again-and-again")]
 fn a_busy_host_that_is_starved_is_deposed_once_at_most() {
-    assert!(depositions(93, 350) <= 1, "stands: starved-host-is-deposed-again-and-again");
+    assert!(depositions(93, 350) <= 1);
 }

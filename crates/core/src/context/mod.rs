@@ -24,6 +24,7 @@ use crate::{
     replica::{Replicas, Ticket},
     rights::Rights,
     servers::Servers,
+    stragglers::Stragglers,
 };
 
 /// Passed to every handler, as `cx`. Those of transactions get only a [`TxnContext`].
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     pub comparison: Comparison,
     pub news: Newsfeed,
     pub strain: Strain,
+    pub stragglers: Stragglers,
     pub marks: MarkTable,
     pub observer: Observer,
     /// The local user of each session, as far as the driver has said.

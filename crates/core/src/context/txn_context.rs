@@ -20,6 +20,7 @@ use crate::{
     peers::Peers,
     rights::Rights,
     servers::{ServerId, Servers, User},
+    stragglers::Stragglers,
 };
 
 /// Passed to every handler of [`crate::txn`], as `cx`. It has a [log](TxnLog) in place of the replicas, and can only
@@ -28,6 +29,7 @@ pub(crate) struct TxnContext<'a> {
     pub now: Time,
     pub config: &'a Config,
     pub strain: &'a Strain,
+    pub stragglers: &'a Stragglers,
     pub marks: &'a MarkTable,
     pub rights: &'a Rights,
     pub log: TxnLog<'a>,
@@ -47,6 +49,7 @@ impl<'a> TxnContext<'a> {
             now: cx.now,
             config: &cx.config,
             strain: &cx.strain,
+            stragglers: &cx.stragglers,
             marks: &cx.marks,
             rights: &cx.rights,
             log: TxnLog { now: cx.now, config: &cx.config, replicas: &mut cx.replicas },

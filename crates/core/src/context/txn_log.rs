@@ -114,6 +114,11 @@ impl TxnLog<'_> {
         self.replicas.hedge(self.now, out)
     }
 
+    /// Which hosts are short of processor time.
+    pub fn lags(&self) -> &crate::replica::Lags {
+        self.replicas.lags()
+    }
+
     /// The last force that is done.
     pub fn forced(&self) -> Ticket {
         self.replicas.forced()

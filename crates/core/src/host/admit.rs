@@ -1,12 +1,17 @@
 //! Joins [overload control](crate::overload) to the rest of the host.
 
-use amalgam_wire::{Marks, deadlock::Invite, peer::Blocking};
+use amalgam_wire::{
+    Marks,
+    deadlock::Invite,
+    peer::{Blocking, LagRow},
+};
 
 use super::Host;
 use crate::{
     Recipient,
     context::Context,
     overload::{Admission, Signals},
+    peers::Urgency,
     relays,
     replica::Standing,
 };
@@ -37,7 +42,9 @@ impl Host {
                         || cx.peers.is_shunned(cx.now, host))
             }
         };
-        let Some(admitted) = admission.poll(cx.now, is_away) else { return false };
+        let turn =
+            |host: Option<_>, age| cx.stragglers.turn(cx.now, host.unwrap_or(cx.config.host), age);
+        let Some(admitted) = admission.poll(cx.now, is_away, turn) else { return false };
         let request = &admitted.request;
         let (session, begin) = plans.take_begin(cx, request.session, &request.begin);
         if let Some(txn) = txns.begin(&mut cx.for_txns(), session, &begin, request.since) {
@@ -47,8 +54,26 @@ impl Host {
         true
     }
 
+    /// Any regular timer shows how late this host is.
+    pub(super) fn measure_strain(&mut self) {
+        let Context { now, config, strain, stragglers, peers, replicas, out, .. } = &mut self.cx;
+        let next_due = self.txns.watch_at().or(self.admission.look_at());
+        if let Some(lateness) = strain.note_turn(*now, next_due) {
+            stragglers.note_lateness(lateness, replicas.lags_mut());
+        }
+        let transactions = self.txns.table().len();
+        stragglers.note_turn(*now, transactions, strain, config, replicas.lags_mut(), out);
+        peers.note_strain(strain);
+    }
+
     pub(super) fn flush_admission(&mut self) {
         let Self { cx, txns, admission, .. } = self;
+        if admission.len() > 0 {
+            // In a quiet fleet, only a pong has a row to bring.
+            for (host, heard_at) in cx.stragglers.cutoffs() {
+                cx.peers.watch(cx.now, host, heard_at, Urgency::Pressing);
+            }
+        }
         while let Some(blocking) = cx.marks.poll_blocking(cx.now) {
             cx.out.count("roots_told_of_blocking");
             cx.send(blocking.txn.birth, blocking);
@@ -72,6 +97,15 @@ impl Host {
         cx.marks.sees_jam = admission.sees_jam(cx.now);
         cx.strain.is_backlog_limited = admission.is_backlog_limited();
         cx.strain.round_trip = admission.round_trip();
+    }
+}
+
+/// A peer says which hosts lag.
+pub(super) fn hear_of_lags(cx: &mut Context, rows: Vec<LagRow>) {
+    for row in rows.into_iter().filter(|it| it.host < cx.config.placement.hosts()) {
+        if let Some(until) = cx.stragglers.handle_row(cx.now, row, cx.replicas.lags_mut()) {
+            cx.peers.note_alive(row.host, until);
+        }
     }
 }
 

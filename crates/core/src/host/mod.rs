@@ -45,6 +45,7 @@ use crate::{
     replica::{Replicas, Standing},
     servers::{Bulk, Servers, Streams, Succession},
     stopping::Stopping,
+    stragglers::Stragglers,
     txn::{Intake, Manager},
 };
 
@@ -139,6 +140,7 @@ impl Host {
                 comparison: Comparison::new(config.host, now),
                 news: Newsfeed::new(&config),
                 strain: Default::default(),
+                stragglers: Stragglers::new(config.host),
                 marks: Default::default(),
                 observer: Default::default(),
                 users: Default::default(),
@@ -324,14 +326,14 @@ impl Host {
                 || replicas.own_ledger().has_gap();
             self.gossip.flush(&mut self.cx, is_stalled, self.txns.is_unanswered(now));
         }
-        self.cx.strain.note_turn(now, self.txns.watch_at().or(self.admission.look_at()));
-        self.cx.peers.note_strain(&self.cx.strain);
+        self.measure_strain();
         self.cx.servers.flush(now, &mut self.cx.out);
         let is_short = self.cx.replicas.is_short_of_space();
         if !std::mem::replace(&mut self.was_short_of_space, is_short) && is_short {
             self.streams.handle_short_of_space(&mut self.cx);
         }
         self.cx.peers.pacing.flush(now, &mut self.cx.out);
+        self.cx.stragglers.flush(now, &mut self.cx.out);
     }
 
     /// Says for how long the driver's loop has run, or has waited for a core, since the last such call. That should
@@ -401,6 +403,7 @@ impl Host {
             self.cx.replicas.look_at(),
             self.cx.servers.wake_at(),
             self.cx.peers.wake_at(),
+            self.cx.stragglers.wake_at(),
             self.cx.comparison.wake_at(),
         ];
         times.into_iter().flatten().min()

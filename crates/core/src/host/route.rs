@@ -297,10 +297,11 @@ impl Host {
     fn handle_message(&mut self, from: HostId, message: Message) {
         let Self { cx, txns, fencing, admission, detector, .. } = self;
         match message {
-            Message::Call(Call { txn, marks, .. }) => {
+            Message::Call(Call { txn, marks, lag_us, .. }) => {
                 cx.marks.set(txn, marks.into());
                 if from != cx.config.host {
                     admission.handle_call(marks.into());
+                    cx.stragglers.note_work(lag_us);
                 }
                 txns.handle_message(&mut cx.for_txns(), from, message);
                 if txns.table().age(txn).is_none() {
@@ -309,6 +310,9 @@ impl Host {
             }
             Message::Return(ref returned) => {
                 cx.peers.note_return(cx.now, from, returned.is_closed());
+                if from != cx.config.host {
+                    cx.stragglers.note_work(returned.lag_us);
+                }
                 if let Some((txn, call, sent_at)) = txns.outstanding(returned.call.sequence)
                     && call == returned.call
                 {
@@ -407,6 +411,7 @@ impl Host {
                 self.heed_comparison();
             }
             Message::Digest(digest) => Gossip::handle_digest(cx, from, digest),
+            Message::LagRows(it) => super::admit::hear_of_lags(cx, it.rows),
             // The daemon spreads the map and paces its links itself.
             Message::Fleet(_) | Message::Receipt(_) => {}
             Message::Replica(message) => {

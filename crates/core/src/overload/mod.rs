@@ -1,10 +1,11 @@
 //! Overload control: who may begin on this host, and when. None of it affects an outcome.
 //!
-//! A request to begin waits in one [`queue`], where it holds no locks and so delays nobody. Three things may keep it there:
+//! A request to begin waits in one [`queue`], where it holds no locks and so delays nobody. Four things may keep it there:
 //!
 //! | short of | signal | what holds it back |
 //! | --- | --- | --- |
 //! | processors or network | late timers ([`strain`]), and two [`delays`] | the [`window`] |
+//! | one host's processors | that host's [cutoff](crate::stragglers), if it is this one or has turned the last try away | the cutoff |
 //! | a lock | its last try was turned away | the lock's line or a pause, and the budget of [`retries`] and their [`backlog`] |
 //! | a lock, if it cannot be retried | its user's other such tries wait in full queues | [`crowds`] |
 //!
@@ -47,7 +48,7 @@ use self::{
     window::{EPOCH, FEW, Shortage, Window},
 };
 pub(crate) use self::{marks::MarkTable, strain::Strain};
-use crate::{Config, Outbox, SessionId, Time, peers::Answers};
+use crate::{Config, Outbox, SessionId, Time, peers::Answers, stragglers::Turn};
 
 /// The backlog begins only while less than this share of the window is in use. A straggler's is only what its last stall has left.
 const BACKLOG_SHARE: f64 = 0.25;
@@ -189,7 +190,9 @@ impl Admission {
     /// A transaction that was born here has ended.
     pub fn handle_ended(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
         self.window.note_end(now, txn, abort.is_none());
-        let is_overload = abort.is_some_and(|it| it.reason() == Reason::Overload);
+        let is_overload =
+            abort.is_some_and(|it| it.reason() == Reason::Overload && !it.is_behind());
+        self.straggler.note_end(is_overload);
         if let Some(user) = self.user_of_txn.remove(&txn) {
             self.crowd(user).note_end(now, txn, is_overload);
         }
@@ -231,15 +234,26 @@ impl Admission {
         self.queue.forget(session);
     }
 
-    /// The next request that may begin. `is_away` says whether a call to a host would fail at once.
-    pub fn poll(&mut self, now: Time, is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
-        let mut admitted = self.next(now, is_away)?;
+    /// The next request that may begin. `is_away` says whether a call to a host would fail at once, and `turn` what
+    /// the cutoff of a host, or else of this one, means for a transaction of some age.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        is_away: impl FnMut(HostId) -> bool,
+        turn: impl Fn(Option<HostId>, u64) -> Option<Turn>,
+    ) -> Option<Admitted> {
+        let mut admitted = self.next(now, is_away, turn)?;
         let is_wary = admitted.marks.contains(Marks::CAN_YIELD) && self.backlog.sees_jam();
         admitted.marks.set(Marks::WARY, is_wary);
         Some(admitted)
     }
 
-    fn next(&mut self, now: Time, mut is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
+    fn next(
+        &mut self,
+        now: Time,
+        mut is_away: impl FnMut(HostId) -> bool,
+        turn: impl Fn(Option<HostId>, u64) -> Option<Turn>,
+    ) -> Option<Admitted> {
         while self.window.has_room(now, 1.0) {
             if let Some(place) = self.crowds.values_mut().find_map(|it| it.pop(now)) {
                 let Some(request) = self.queue.take(place) else { continue };
@@ -259,6 +273,19 @@ impl Admission {
                 || self.window.has_room(now, BACKLOG_SHARE) && self.retries.can_afford(true);
             let (request, is_backlog) = self.queue.pop(now, has_spare)?;
             let is_doomed = request.lost_host.is_some_and(&mut is_away);
+            let turns = [request.lost_host, None].map(|host| turn(host, request.first_asked()));
+            match turns.into_iter().max().flatten().filter(|_| request.may_wait_for_cutoff(now)) {
+                Some(Turn::Wait(wait)) => {
+                    self.queue.push(now + wait, request);
+                    continue;
+                }
+                // The cutoff paces it, so the budget need not.
+                Some(Turn::Come) if request.line == Line::None && !is_doomed => {
+                    let marks = request.marks(now) - Marks::BACKLOG;
+                    return Some(Admitted { request, marks, spends_budget: false });
+                }
+                _ => {}
+            }
             // A retry that will fail at once costs little, and must not use up the budget of the others.
             let must_pay = request.begin.age.is_some() && !is_doomed && !request.line.is_invited();
             let can_pay = self.retries.can_afford(is_backlog);
@@ -378,7 +405,7 @@ impl Admission {
         }
         let shortage = match of_network {
             // Its queue lengthens the hold of every lock whose holder needs this host, and those are past their limit.
-            Shortage::None if self.straggler.is_swamped(now) && self.backlog.is_limited() => {
+            Shortage::None if self.straggler.must_shed(now) => {
                 Shortage::Severe { factor: 1.0, least: FEW as f64 }
             }
             Shortage::None if is_straggler || has_slow_link => Shortage::Own,

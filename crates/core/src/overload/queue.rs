@@ -204,6 +204,16 @@ impl Request {
         self.begin.age.is_some_and(|age| age == NEVER_BEGUN || now.since(Time(age)) >= PAUSE_MAX)
     }
 
+    /// The age that its transaction has, or will have.
+    pub(super) fn first_asked(&self) -> u64 {
+        self.begin.age.filter(|&age| age != NEVER_BEGUN).unwrap_or(self.since.0)
+    }
+
+    /// A cutoff holds it back only so long that it can still begin.
+    pub(super) fn may_wait_for_cutoff(&self, now: Time) -> bool {
+        self.begin.can_yield() && now + 2 * FRESH < self.since + self.wait_max()
+    }
+
     fn has_aborted(&self) -> bool {
         self.begin.age.is_some_and(|age| age != NEVER_BEGUN)
     }

@@ -84,7 +84,9 @@ impl Retries {
         let paid = f64::from(self.paid.remove(&txn));
         let earned = match abort.map(Abort::reason) {
             None | Some(Reason::Requested) => paid + EARNED_BY_COMMIT,
-            Some(Reason::Overload | Reason::Conflict) => 0.0,
+            Some(Reason::Overload | Reason::Conflict) if !abort.is_some_and(Abort::is_behind) => {
+                0.0
+            }
             // It was no part of a crowd, and those who need a dead host must not hold up the others.
             Some(_) => paid,
         };
@@ -137,6 +139,9 @@ impl Retries {
                 Some(is_awaited) => Pause { line: line.invited(is_awaited), ..Pause::default() },
                 None => Pause { until: Time(u64::MAX), lost_host, line },
             };
+        }
+        if reason == Reason::Overload && lost_host.is_some() {
+            return Pause { until: at, lost_host, line };
         }
         let age = at.since(Time(age));
         let longest = match reason == Reason::Failure {

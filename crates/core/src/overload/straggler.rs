@@ -14,7 +14,9 @@ const LATENESS_MIN: Duration = Duration::from_millis(2);
 const LATENESS_SWAMPED: Duration = Duration::from_millis(6);
 /// The share of callees that may be short too.
 const SHORT_SHARE_MAX: f64 = 2.0 / 3.0;
-/// The averages are over about so many returns, and are stale after this long without one.
+/// Its tries are slow, so a tenth may be turned away although no key is hot.
+const REFUSED_SHARE_MAX: f64 = 0.25;
+/// The averages are over about so many returns or tries, and are stale after this long without one.
 const SMOOTHING: u32 = 64;
 const MEMORY: Duration = Duration::from_secs(1);
 
@@ -24,6 +26,7 @@ pub(super) struct Straggler {
     lateness: Duration,
     usual_lateness: Duration,
     short_share: f64,
+    refused_share: f64,
     turn_at: Time,
     fresh_until: Time,
 }
@@ -45,7 +48,15 @@ impl Straggler {
             && self.short_share < SHORT_SHARE_MAX
     }
 
-    pub fn is_swamped(&self, now: Time) -> bool {
-        self.is_one(now) && self.lateness > LATENESS_SWAMPED
+    /// One of its own tries has ended, which a lock may have turned away.
+    pub fn note_end(&mut self, was_refused: bool) {
+        self.refused_share += (f64::from(was_refused) - self.refused_share) / f64::from(SMOOTHING);
+    }
+
+    /// Whether it has a queue, from which hot locks suffer.
+    pub fn must_shed(&self, now: Time) -> bool {
+        self.is_one(now)
+            && self.lateness > LATENESS_SWAMPED
+            && self.refused_share > REFUSED_SHARE_MAX
     }
 }

@@ -48,14 +48,16 @@ pub(crate) struct Strain {
 }
 
 impl Strain {
-    /// A turn ends, and a regular timer is next due then, if the host has any work.
-    pub fn note_turn(&mut self, now: Time, next_due: Option<Time>) {
+    /// A turn ends, and a regular timer is next due then, if the host has any work. Says how late the last was, if
+    /// it has fired in this turn.
+    pub fn note_turn(&mut self, now: Time, next_due: Option<Time>) -> Option<Duration> {
         let due_at = std::mem::replace(&mut self.due_at, next_due);
-        if due_at.map_or(next_due.is_some(), |due_at| due_at <= now) {
-            let lateness = due_at.map_or(Duration::ZERO, |due_at| now.since(due_at));
-            self.lateness =
-                (self.lateness * (SMOOTHING - 1) + lateness.min(SAMPLE_MAX)) / SMOOTHING;
-        }
+        let lateness = match due_at {
+            Some(due_at) => (due_at <= now).then(|| now.since(due_at))?,
+            None => next_due.map(|_| Duration::ZERO)?,
+        };
+        self.lateness = (self.lateness * (SMOOTHING - 1) + lateness.min(SAMPLE_MAX)) / SMOOTHING;
+        Some(lateness)
     }
 
     /// See [`crate::Host::note_busy`].
@@ -63,6 +65,11 @@ impl Strain {
         let span = now.since(std::mem::replace(&mut self.load_noted_at, now));
         let weigh = |time: Duration| time.div_duration_f32(LOAD_MEMORY + span);
         self.load = self.load * weigh(LOAD_MEMORY) + weigh(busy.min(span));
+    }
+
+    /// An idle host has no timer, and keeps the lateness of its last work.
+    pub fn is_current(&self) -> bool {
+        self.due_at.is_some()
     }
 
     pub fn has_spare_cpu(&self) -> bool {

@@ -35,7 +35,9 @@ fn waiting_beside_sleepers(call_ms: u64) -> usize {
         let request = Request { session, begin, since: now, lost_host: None, line: Line::None };
         admission.queue.push(now, request);
         admission.flush(now, &signals, Answers::default, &mut out);
-        while let Some((admitted, txn)) = admission.poll(now, |_| false).zip(ids.next()) {
+        while let Some((admitted, txn)) =
+            admission.poll(now, |_| false, |_, _| None).zip(ids.next())
+        {
             admission.handle_begun(now, txn, &admitted);
             sleeping.push_back((now + ms(call_ms), txn));
         }
@@ -53,7 +55,7 @@ fn a_crowded_try_holds_back_only_its_own_users_tries_that_cannot_yield() {
         admission
             .queue
             .push(now, Request { session, begin, since: now, lost_host: None, line: Line::None });
-        let admitted = admission.poll(now, |_| false);
+        let admitted = admission.poll(now, |_| false, |_, _| None);
         admitted.map(|it| admission.handle_begun(now, TxnId::none_at(user), &it)).is_some()
     };
     assert!(begins(&mut admission, 1, None));
@@ -116,7 +118,7 @@ impl WideHost {
         let begin = Begin { timeout_ms: 10_000, can_yield, ..Begin::default() };
         let request = Request { session, begin, since, lost_host: None, line: Line::None };
         self.admission.queue.push(since, request);
-        self.admission.poll(since, |_| false).expect("the host has room").marks
+        self.admission.poll(since, |_| false, |_, _| None).expect("the host has room").marks
     }
 
     fn step(
@@ -264,7 +266,10 @@ fn a_busy_host_holds_back_no_retry_whose_lock_would_stand_idle() {
                 .queue
                 .push(now, Request { session, begin, since: now, lost_host: None, line });
         }
-        assert_eq!(std::iter::from_fn(|| admission.poll(now, |_| false)).count(), begun);
+        assert_eq!(
+            std::iter::from_fn(|| admission.poll(now, |_| false, |_, _| None)).count(),
+            begun
+        );
     }
 }
 
@@ -287,7 +292,7 @@ fn an_old_retry_in_line_whose_deadline_has_passed_is_looked_at_once_and_then_ref
         assert_eq!(looks, 1, "it is due again at once");
         false
     };
-    assert!(admission.poll(now, is_away).is_none());
+    assert!(admission.poll(now, is_away, |_, _| None).is_none());
     let signals = Signals {
         hosts: 8,
         is_strained: false,

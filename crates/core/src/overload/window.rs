@@ -131,7 +131,8 @@ impl Window {
                 Some(least.max((used / STEP).floor()).min(most))
             }
             (Shortage::Own, places) => {
-                Some(places.map_or(OWN_MAX, |it| (it * STEP).clamp(few, OWN_MAX)))
+                let least = few.max(self.carried());
+                Some(places.map_or(OWN_MAX, |it| (it * STEP).clamp(least, OWN_MAX)))
             }
             (Shortage::Unknown, places) => places,
             // A fraction can be very small, and has further to go.

@@ -85,6 +85,8 @@ pub(crate) enum Health {
 /// How much depends on a wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
+    /// One of the two hosts lags, so a long wait is usual, and checks would make it longer. It gets only those that are owed.
+    Idle,
     Routine,
     /// Others wait for its locks, or it waits for a vote or an outcome, which should come at once.
     Pressing,
@@ -129,6 +131,8 @@ struct Peer {
     deposed_until: Time,
     /// It has said that it is not open. That counts until then.
     closed_until: Time,
+    /// It is far behind, and its [rows](crate::stragglers) show that it is alive. The last counts until then.
+    alive_until: Time,
     /// Until then it is a stranger, to which there may be no link.
     has_spoken: bool,
 }
@@ -202,6 +206,8 @@ impl Peers {
         peer.wanted_at = now;
         let shortest = INTERVAL_MIN.max(self.lull);
         let interval = match urgency {
+            Urgency::Idle => INTERVAL_MAX,
+            Urgency::Routine | Urgency::Pressing if now < peer.alive_until => INTERVAL_MAX,
             Urgency::Routine => shortest.max(peer.checked_at.since(since)),
             Urgency::Pressing if peer.checked_at <= since => shortest / 2,
             Urgency::Pressing => shortest,
@@ -210,7 +216,7 @@ impl Peers {
         let is_due = now.since(since.max(peer.checked_at)) >= interval;
         let unchecked_for = now.since(since.max(peer.fully_checked_at));
         let shifted = now + PHASE_STEP * self.this_host;
-        let is_at_phase = urgency == Urgency::Routine
+        let is_at_phase = urgency <= Urgency::Routine
             && peer.fully_checked_at.since(since) >= INTERVAL_MAX
             && shifted.since(shifted.floor(INTERVAL_MAX)) < unchecked_for.min(INTERVAL_MIN);
         // A check moves to the phase by coming early, at the budget's cost. Staying there is free.
@@ -318,7 +324,7 @@ impl Peers {
     }
 
     fn spend(&mut self, now: Time, urgency: Urgency) -> bool {
-        let reserve = if urgency == Urgency::Routine { CHECKS_SAVED_MAX / 2.0 } else { 0.0 };
+        let reserve = if urgency <= Urgency::Routine { CHECKS_SAVED_MAX / 2.0 } else { 0.0 };
         self.budget.spares_at(reserve) <= now && self.budget.take(now)
     }
 
@@ -381,6 +387,11 @@ impl Peers {
         was_down && self.health(host) != Health::Down
     }
 
+    /// Until then the host is not quiet, and gets only its check a second. It may be deaf, so it can still be down.
+    pub fn note_alive(&mut self, host: HostId, until: Time) {
+        self.peers[host as usize].alive_until = until;
+    }
+
     pub fn link_lost(&mut self, now: Time, host: HostId) {
         self.pacing.handle_link_lost(host);
         self.peers[host as usize].pings = 0;
@@ -420,6 +431,8 @@ impl Peers {
         let silence = self.uptime_since(asked_at);
         if silence >= self.patience {
             Health::Down
+        } else if self.peers.get(host as usize).is_some_and(|it| self.uptime.0 < it.alive_until) {
+            Health::Fine
         } else if silence
             >= (self.patience / QUIET_DIVISOR).max(2 * self.leeway(host) * self.tick())
         {

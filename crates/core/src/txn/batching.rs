@@ -10,16 +10,22 @@
 //!
 //! While its links are [paced](crate::peers), a host's guardians tell only itself that they have an entry, and not each
 //! caller. It sends the returns once they are proved. That takes half a round trip more, and saves three packets of each.
+//! It always does so for a caller that is a [straggler](crate::stragglers). A straggler itself does not, since that would
+//! take one more of its own slow turns.
 //!
 //! A *contended* transaction saves no packets, since others wait for as long as it does. That is a retry, or one that has
 //! waited for a lock or has been waited for. On a full network it waits for packets most of all, and so saves them too.
 
 use std::time::Duration;
 
-use amalgam_wire::{Marks, TxnId, peer::Message};
+use amalgam_wire::{HostId, Marks, TxnId, peer::Message};
 
 use super::table::Table;
-use crate::{Time, context::TxnContext, replica::Haste};
+use crate::{
+    Time,
+    context::TxnContext,
+    replica::{Haste, Pace},
+};
 
 /// The wait is at most so many times [`crate::Config::force_pace`].
 const PACES_MAX: u32 = 4;
@@ -71,7 +77,12 @@ impl Batching {
 }
 
 /// Whether this return or vote is to wait until its own host has the proof.
-pub(super) fn is_proved_first(cx: &TxnContext, message: &Message) -> bool {
+pub(super) fn is_proved_first(cx: &TxnContext, to: HostId, message: &Message) -> bool {
+    if cx.log.lags().pace(cx.now, to) > Pace::Even {
+        return true;
+    } else if cx.stragglers.is_one(cx.now) {
+        return false;
+    }
     cx.peers.pacing.is_on() && !matches!(message, Message::Return(it) if passes(cx, it.marks))
 }
 

@@ -121,7 +121,7 @@ impl Proofs {
     pub fn send(&mut self, cx: &mut TxnContext, to: HostId, message: Message, basis: Basis) {
         let (queue, ticket) = match basis {
             Basis::Memory if planted!("return-unproved") => return cx.send(to, message),
-            Basis::Memory if super::batching::is_proved_first(cx, &message) => {
+            Basis::Memory if super::batching::is_proved_first(cx, to, &message) => {
                 self.wanted = cx.log.prove(cx.config.host);
                 (&mut self.proving, self.wanted)
             }
@@ -370,8 +370,9 @@ impl Proofs {
         host: HostId,
         Proof { entry, guardians }: Proof,
     ) -> &mut Wait {
-        let ask_at =
-            cx.now + (self.hedge.delay() + cx.peers.pacing.interval()).min(HEDGE_DELAY_MAX);
+        let allowance = cx.log.lags().allowance(cx.now, host);
+        let delay = self.hedge.delay() + cx.peers.pacing.interval() + allowance;
+        let ask_at = cx.now + delay.min(HEDGE_DELAY_MAX);
         let new = || Wait {
             messages: Vec::new(),
             ticket: Ticket::default(),

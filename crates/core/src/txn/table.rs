@@ -176,7 +176,7 @@ impl Table {
         self.visits.get()
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.branches.len()
     }
 

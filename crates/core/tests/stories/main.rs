@@ -55,6 +55,7 @@ mod six_replicas;
 mod stage;
 mod stalls;
 mod stopping;
+mod stragglers;
 mod succession;
 mod survival;
 mod transfers;

@@ -13,7 +13,7 @@ use amalgam_wire::{
 use crate::stage::{Process, Stage, hears};
 
 /// The server says that somebody waits for a lock that the transaction holds.
-fn report_wait(stage: &mut Stage, server: Process, txn: TxnId) {
+pub fn report_wait(stage: &mut Stage, server: Process, txn: TxnId) {
     let claim = Claim { txn, standing: Standing::Holding.into(), ..Claim::default() };
     let change = |kind| Change { queue: 1, kind: Some(kind) };
     let changes = vec![change(Open::default().into()), change(claim.into())];

@@ -48,6 +48,7 @@ impl Queue {
         let kind = usize::from(!matches!(message, Message::Deadlock(_)));
         if let Message::Ping(_)
         | Message::Pong(_)
+        | Message::LagRows(_)
         | Message::Replica(_)
         | Message::Witnessed(_)
         | Message::Stored(_)

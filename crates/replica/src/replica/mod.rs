@@ -19,6 +19,7 @@ mod event;
 mod group;
 mod haste;
 mod inspect;
+mod lags;
 mod marker;
 mod operator;
 mod parts;
@@ -59,6 +60,7 @@ pub use self::{
     group::{EPOCHS_PER_CHANGE, census_panel, last_resort_epoch},
     haste::Haste,
     inspect::Examined,
+    lags::{Lags, Pace},
     operator::Report,
     quorums::{Quorums, quorum},
     store::{
@@ -206,6 +208,7 @@ impl Replicas {
                 handed_over: reopened,
                 events: VecDeque::new(),
                 answer_time: Duration::ZERO,
+                lags: Lags::default(),
                 skips_idle_parts: config.skips_idle_parts,
                 quiet: None,
             },
@@ -261,6 +264,16 @@ impl Replicas {
     /// other, and every election is more work that decides nothing.
     pub fn expect_answers_in(&mut self, time: Duration) {
         self.shared.answer_time = time.min(ANSWER_TIME_MAX);
+    }
+
+    /// Which hosts are short of processor time.
+    pub fn lags(&self) -> &Lags {
+        &self.shared.lags
+    }
+
+    /// For what those hosts say.
+    pub fn lags_mut(&mut self) -> &mut Lags {
+        &mut self.shared.lags
     }
 
     /// Every replica here votes and acknowledges.

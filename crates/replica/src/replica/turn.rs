@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use amalgam_wire::replica::Roster;
 use rand::rngs::SmallRng;
 
-use super::{Event, Replicas, directory::Directory, disk::Disk};
+use super::{Event, Lags, Replicas, directory::Directory, disk::Disk};
 use crate::{Outbox, Time, pager::Pager};
 
 /// What all the groups use.
@@ -16,6 +16,7 @@ pub(super) struct Shared {
     pub directory: Directory,
     pub handed_over: Vec<Roster>,
     pub answer_time: Duration,
+    pub lags: Lags,
     pub skips_idle_parts: bool,
     /// None while anything unusual goes on, and once a turn has been lent. A steady group needs one to change.
     pub quiet: Option<Quiet>,
@@ -34,6 +35,7 @@ pub(super) struct Turn<'a> {
     pub now: Time,
     /// Nobody is asked again, or given up, faster than hosts are answering.
     pub answer_time: Duration,
+    pub lags: &'a Lags,
     pub skips_idle_parts: bool,
     pub disk: &'a mut Disk,
     pub rng: &'a mut SmallRng,
@@ -56,7 +58,18 @@ impl Shared {
     pub fn turn<'a>(&'a mut self, now: Time, out: &'a mut Outbox) -> Turn<'a> {
         self.quiet = None;
         let Self { answer_time, skips_idle_parts, .. } = *self;
-        let Self { disk, rng, events, directory, handed_over, .. } = self;
-        Turn { now, answer_time, skips_idle_parts, disk, rng, events, directory, handed_over, out }
+        let Self { lags, disk, rng, events, directory, handed_over, .. } = self;
+        Turn {
+            now,
+            answer_time,
+            lags,
+            skips_idle_parts,
+            disk,
+            rng,
+            events,
+            directory,
+            handed_over,
+            out,
+        }
     }
 }

@@ -20,6 +20,7 @@ use crate::{
     Recipient, Time,
     context::TxnContext,
     servers::ServerId,
+    stragglers::Turn,
     txn::{
         calls::{Call, Callee, Caller, Payload},
         causes::{already_ended, unreachable},
@@ -141,6 +142,10 @@ impl Branch {
             cx.out.count("calls_to_down_hosts");
             return self.fail_call(cx, shared, caller, unreachable(host));
         }
+        if (kind, redeems) == (None, None) && self.is_past_cutoff(cx, host) {
+            cx.out.count("calls_past_a_cutoff");
+            return self.fail_call(cx, shared, caller, Abort::behind(host));
+        }
         if let Err(abort) = cx.reserve(Recipient::Peer(host), payload.len()) {
             return self.fail_call(cx, shared, caller, abort);
         }
@@ -168,6 +173,7 @@ impl Branch {
             payload,
             late: self.is_late(),
             news: None,
+            lag_us: None,
             rests_on: self.tree.rests_on().to_vec(),
             kind: kind.map(Into::into),
             redeems,
@@ -196,6 +202,16 @@ impl Branch {
             self.guard_against_rollback(cx, shared, digest);
         }
         cx.send(host, call);
+    }
+
+    /// Whether it should give up its locks and wait, since that host cannot keep up. Not once the host has worked for it.
+    fn is_past_cutoff(&self, cx: &TxnContext, host: HostId) -> bool {
+        matches!(cx.stragglers.turn(cx.now, host, self.age), Some(Turn::Wait(_)))
+            && Marks::from(cx.marks.of(self.txn)).contains(Marks::CAN_YIELD)
+            && !self.is_late()
+            && host != self.txn.birth
+            && !self.rests_on(host)
+            && !self.awaited().chain(self.tree.subordinates()).any(|it| it == host)
     }
 
     /// Whether more of its records are likely to need a proof within that time, and none of them waits for this one.

@@ -96,6 +96,8 @@ impl Inquiry {
             cx.peers.watch(cx.now, host, it.moved_at, Urgency::Pressing)
         } else if host == it.txn.birth && cx.now < self.probed_until && !self.is_open() {
             cx.peers.health(host)
+        } else if [host, cx.config.host].iter().any(|&it| !cx.log.lags().of(cx.now, it).is_zero()) {
+            cx.peers.watch(cx.now, host, it.moved_at, Urgency::Idle)
         } else {
             cx.peers.watch(cx.now, host, it.moved_at, Urgency::Routine)
         }

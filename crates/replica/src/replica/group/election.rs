@@ -54,6 +54,8 @@ pub struct Election {
     lost_at: Option<Time>,
     /// However often it is doubted, it does not ask again before this.
     content_until: Time,
+    /// The leader lags, so its silence means nothing before this.
+    excused_until: Time,
     doubt: Option<Doubt>,
     campaign_at: Time,
     /// Since it last knew of a leader.
@@ -100,6 +102,21 @@ impl Election {
         self.led_term == term
     }
 
+    /// A leader that lags has sent something, and may be silent for so much longer than usual.
+    pub fn note_lagging(&mut self, now: Time, from: Seat, allowance: Duration) {
+        if from == self.presumed && !allowance.is_zero() {
+            self.excused_until = now + PATIENCE + allowance;
+            let Some(doubt) = &self.doubt else { return };
+            self.put_off(self.excused_until.min(doubt.began_at + PATIENCE_WITH_THE_LIVING));
+        }
+    }
+
+    fn put_off(&mut self, due: Time) {
+        let Some(doubt) = &mut self.doubt else { return };
+        doubt.confirmed_at = doubt.confirmed_at.max(due);
+        self.campaign_at = self.campaign_at.max(due);
+    }
+
     pub fn note_heard(&mut self, from: Seat, term: u64) {
         if from == WARD {
             self.ward_term = self.ward_term.max(term);
@@ -140,10 +157,8 @@ impl Election {
     }
 
     pub fn note_probe_heard(&mut self) {
-        let Some(doubt) = &mut self.doubt else { return };
-        let due = doubt.began_at + PATIENCE_WITH_THE_LIVING;
-        doubt.confirmed_at = doubt.confirmed_at.max(due);
-        self.campaign_at = self.campaign_at.max(due);
+        let Some(doubt) = &self.doubt else { return };
+        self.put_off(doubt.began_at + PATIENCE_WITH_THE_LIVING);
     }
 
     pub fn note_in_charge(&mut self, now: Time) {
@@ -201,7 +216,8 @@ impl Group {
             let is_gone = election.lost_at.is_some_and(|lost_at| now.since(lost_at) < PATIENCE)
                 || turn.directory.map.state(presumed) == Some(State::Removed);
             let probe_at = now.max(election.content_until);
-            let confirmed_at = if is_gone { now } else { probe_at + election.patience() };
+            let due = election.excused_until.max(probe_at + election.patience());
+            let confirmed_at = if is_gone { now } else { due };
             (election.campaign_at, election.attempts) = (confirmed_at, 0);
             let campaigns_until = Time::default();
             Doubt { began_at: now, until: now, campaigns_until, probe_at, confirmed_at }

@@ -90,6 +90,10 @@ impl Leader {
         self.roll.note_restart(seat);
     }
 
+    pub fn defers(&self) -> bool {
+        self.thrift.defers()
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
         self.followers
             .iter()
@@ -212,10 +216,12 @@ impl Group {
     }
 
     fn retry_if_due(&mut self, seat: Seat, turn: &mut Turn) {
+        let allowance = self.allowance(seat, turn).max(self.allowance(self.seat, turn));
         let Some(leader) = self.role.leader_mut() else { return };
         let follower = &mut leader.followers[seat];
         follower.update_at = None;
-        if *follower.retry_at.get_or_insert(turn.now + RETRY.max(turn.answer_time)) > turn.now {
+        let first_wait = turn.answer_time.max(RETRY + allowance);
+        if *follower.retry_at.get_or_insert(turn.now + first_wait) > turn.now {
             return;
         }
         follower.silences = follower.silences.saturating_add(1);
@@ -231,6 +237,11 @@ impl Group {
         }
         self.poll(seat, turn);
         self.send_gathered(seat, turn);
+    }
+
+    /// See [`Lags::allowance`](crate::replica::Lags::allowance).
+    pub(super) fn allowance(&self, seat: Seat, turn: &Turn) -> Duration {
+        turn.lags.allowance(turn.now, self.roster().members[seat])
     }
 
     /// It leads, and that follower has long left its polls unanswered. Those of a masked one are only ignored.
@@ -419,7 +430,12 @@ impl Group {
         let asked = self.asked();
         for seat in 0..self.seats() {
             let reached = self.reached_by(seat);
+            let host = self.roster().members[seat];
             let Some(thrift) = self.thrift() else { return };
+            match seat {
+                WARD => thrift.allowance = turn.lags.allowance(turn.now, host),
+                _ => thrift.note_pace(seat, turn.lags.pace(turn.now, host)),
+            }
             thrift.observe_replica(turn.now, seat, asked, reached);
         }
         let reached = self.reached_by_majority();

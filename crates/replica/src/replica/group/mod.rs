@@ -463,7 +463,9 @@ impl Group {
             return self.end_epoch(turn);
         }
         let limits = turn.disk.limits;
-        self.node.shrink(limits.window_bytes, limits.laggard_window_bytes);
+        // A deferred guardian may be needed at any moment, and its host would take long over many entries.
+        let share = if self.role.leader().is_some_and(Leader::defers) { 4 } else { 1 };
+        self.node.shrink(limits.window_bytes, limits.laggard_window_bytes / share);
         if self.store.applied.term > term_before {
             self.election.note_term_closed();
             if self.is_leader() {

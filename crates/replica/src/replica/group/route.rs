@@ -11,7 +11,10 @@ use amalgam_wire::{
 use super::{Condition, Group};
 use crate::{
     Time,
-    replica::{Seat, Turn, WARD, consensus::NUMBER_MAX},
+    replica::{
+        Seat, Turn, WARD,
+        consensus::{NUMBER_MAX, Role},
+    },
 };
 
 impl Group {
@@ -44,6 +47,7 @@ impl Group {
                 self.settle(turn);
             }
             self.election.note_heard(from, term);
+            self.election.note_lagging(turn.now, from, self.allowance(from, turn));
             if matches!(body, Body::Appended(_) | Body::Polled(_)) {
                 self.rooms[from] = room.unwrap_or(u64::MAX);
             }
@@ -159,7 +163,11 @@ impl Group {
         if poll.has_probe() {
             self.election.note_probe_heard();
         }
-        self.node.follow(from, poll.commit);
+        // A ward that lags hears a poll in each turn, so its trial would never last until the ballots come.
+        let is_on_trial = self.seat == WARD && self.node.role() == Role::TrialCandidate;
+        if !is_on_trial || poll.commit > self.node.committed() {
+            self.node.follow(from, poll.commit);
+        }
         let Poll { round, repairs, .. } = poll;
         self.send(from, Polled { round, commit: self.node.committed(), repairs }, turn);
     }

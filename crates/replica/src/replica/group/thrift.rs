@@ -14,6 +14,10 @@
 //!
 //! An entry that a [contended transaction](crate::replica::haste) waits for goes to every guardian, and all rest on.
 //!
+//! A guardian whose host [lags](crate::replica::Lags) rests first, gets no such entry, and is woken last. Even so, its
+//! batches take half of that host's time. So one that has none to spare is *deferred*: its batch grows until it has. If
+//! that outlasts the leader's window, it pulls the ledger in place of the entries.
+//!
 //! To Raft a resting guardian is only a slow link, so nothing here bears on safety.
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
@@ -23,7 +27,7 @@ use amalgam_wire::replica::{Append, Body, Poll};
 use crate::{
     Time,
     hedge::Hedge,
-    replica::{Seat, WARD, consensus::end_of},
+    replica::{Pace, Seat, WARD, consensus::end_of},
 };
 
 /// This is a count and not a time, so that a force costs the same on a quiet host as on a busy one.
@@ -32,6 +36,15 @@ const BATCH_ENTRIES_MAX: usize = 32;
 /// An answer is late after this long, however slow the last ones were. A guardian that doubts the
 /// ward, or a call that is held, may be waiting for it.
 const HEDGE_DELAY_MAX: Duration = Duration::from_millis(25);
+
+/// A straggler is woken only once the majority is so much later still.
+const STRAGGLERS_GRACE: Duration = Duration::from_millis(15);
+
+/// The same for one that is deferred, and would then have its whole backlog to take first.
+const DEFERRED_GRACE: Duration = Duration::from_millis(200);
+
+/// It catches up in slices of this size once its host no longer lags, and until then in batches.
+const SLICE_ENTRIES_MAX: usize = 256;
 
 /// Nobody rests until so many forces or polls have shown what is late.
 const WARM_UP: u64 = 16;
@@ -84,6 +97,8 @@ pub struct Thrift {
     wary_until: u64,
     /// The appends that are submitted now are urgent, and go to those who rest too.
     pub is_urgent: bool,
+    /// A ward that lags reads its answers so much later, and must not take them for late.
+    pub allowance: Duration,
     outbox: VecDeque<(Seat, Body)>,
 }
 
@@ -91,6 +106,9 @@ pub struct Thrift {
 struct Replica {
     stopwatch: Stopwatch,
     answer_time: Duration,
+    pace: Pace,
+    /// It rests, and gets one slice of its batch at a time, and none while it is busy.
+    is_deferred: bool,
     duty: Duty,
     batch: Batch,
 }
@@ -133,6 +151,7 @@ impl Thrift {
             hedged_after: None,
             wary_until: 0,
             is_urgent: false,
+            allowance: Duration::ZERO,
             outbox: VecDeque::new(),
         }
     }
@@ -145,12 +164,14 @@ impl Thrift {
 
     /// Takes a message for a follower. It comes out of [`Self::poll_message`] now, or with a batch.
     pub fn submit(&mut self, to: Seat, body: Body, asked: Progress, bytes_max: usize) {
-        if self.is_urgent {
+        if self.is_urgent && self.replicas[to].grace().is_zero() {
             self.send_batch(to, asked);
             return self.outbox.push_back((to, body));
         }
-        let Replica { duty, batch, .. } = &mut self.replicas[to];
+        let Replica { duty, batch, is_deferred, .. } = &mut self.replicas[to];
         match (*duty, body) {
+            // What an append does not continue is lost, as far as Raft knows.
+            (Duty::Rest, Body::Append(append)) if *is_deferred => drop(batch.add(append)),
             (Duty::Rest, Body::Poll(poll)) => batch.poll = Some(poll),
             (Duty::Rest | Duty::Forces, Body::Append(append)) => {
                 // Only new entries can wait. Any other append repairs the guardian's log.
@@ -168,7 +189,25 @@ impl Thrift {
     /// Sends what is held back from a guardian, who rests on. False if that was nothing.
     pub fn send_batch(&mut self, to: Seat, asked: Progress) -> bool {
         self.replicas[to].batch.append.iter_mut().for_each(|append| append.is_stale = Some(true));
-        self.send_held(to, asked)
+        if self.replicas[to].is_deferred {
+            self.send_slice(to, asked)
+        } else {
+            self.send_held(to, asked)
+        }
+    }
+
+    /// A guardian's whole backlog would make one very long turn.
+    fn send_slice(&mut self, to: Seat, asked: Progress) -> bool {
+        let Replica { batch, pace, .. } = &mut self.replicas[to];
+        let rest = batch.split_off(if *pace == Pace::Even {
+            SLICE_ENTRIES_MAX
+        } else {
+            BATCH_ENTRIES_MAX
+        });
+        let end = batch.append.as_ref().map_or(batch.after.index, |it| end_of(it).index);
+        let has_sent = self.send_held(to, Progress { index: end.min(asked.index), ..asked });
+        self.replicas[to].batch.append = rest;
+        has_sent
     }
 
     fn send_if_forced(&mut self, to: Seat, asked: Progress) {
@@ -197,9 +236,36 @@ impl Thrift {
         self.replicas[seat] = Replica::default();
     }
 
+    /// How that guardian's host keeps up.
+    pub fn note_pace(&mut self, seat: Seat, pace: Pace) {
+        // The others must still bear a failure without it.
+        let defers = pace == Pace::Busy
+            && self.replicas[seat].duty == Duty::Rest
+            && self.spare >= 2
+            && !self.defers();
+        self.replicas[seat].pace = pace;
+        self.replicas[seat].is_deferred |= defers;
+    }
+
+    pub fn defers(&self) -> bool {
+        self.replicas.iter().any(|it| it.is_deferred)
+    }
+
+    /// A deferred guardian gets its next slice once it has answered the last, and has time to spare.
+    fn catch_up(&mut self, seat: Seat, asked: Progress, reached: Progress) {
+        let Replica { is_deferred, pace, batch, .. } = &mut self.replicas[seat];
+        if *is_deferred && *pace != Pace::Busy && reached.index >= batch.after.index {
+            *is_deferred = asked.index > reached.index + BATCH_ENTRIES_MAX as u64;
+            if *is_deferred {
+                self.send_batch(seat, asked);
+            }
+        }
+    }
+
     /// Times one replica's answers. `asked` is how far the leader itself has got.
     pub fn observe_replica(&mut self, now: Time, seat: Seat, asked: Progress, reached: Progress) {
         self.send_if_forced(seat, asked);
+        self.catch_up(seat, asked, reached);
         let asked = self.asked_of(seat).unwrap_or(asked);
         let Replica { stopwatch, answer_time, .. } = &mut self.replicas[seat];
         if let Some(took) = stopwatch.observe(now, asked, reached) {
@@ -220,7 +286,7 @@ impl Thrift {
         }
         let hedges = self.hedge_at().is_some_and(|due| due <= now);
         if hedges {
-            self.wake_all(asked);
+            self.wake_all(asked, self.least_grace().unwrap_or_default());
         }
         hedges
     }
@@ -231,12 +297,21 @@ impl Thrift {
         if last.is_some_and(|last| (1..=FREQUENT).contains(&(self.answers - last))) {
             self.wary_until = self.answers + WARINESS;
         }
-        self.wake_all(asked);
+        self.wake_all(asked, Duration::ZERO);
     }
 
-    /// Nobody rests until the majority has answered again.
-    fn wake_all(&mut self, asked: Progress) {
-        (0..self.replicas.len()).for_each(|seat| self.wake(seat, asked));
+    /// Those with no more grace than this do not rest until the majority has answered again.
+    fn wake_all(&mut self, asked: Progress, grace: Duration) {
+        for seat in 0..self.replicas.len() {
+            if self.replicas[seat].grace() <= grace {
+                self.wake(seat, asked);
+            }
+        }
+    }
+
+    /// Of those that rest, if any does.
+    fn least_grace(&self) -> Option<Duration> {
+        self.replicas.iter().filter(|it| it.duty == Duty::Rest).map(Replica::grace).min()
     }
 
     /// How long a majority takes to answer. One stall does not count.
@@ -246,19 +321,20 @@ impl Thrift {
 
     /// None while nobody rests, or nothing is awaited.
     pub fn hedge_at(&self) -> Option<Time> {
-        let anybody_rests = self.replicas.iter().any(|replica| replica.duty == Duty::Rest);
-        self.majority.started_at.filter(|_| anybody_rests).map(|at| at + self.hedge_delay())
+        Some(self.majority.started_at? + self.least_grace()? + self.hedge_delay())
     }
 
     fn hedge_delay(&self) -> Duration {
-        self.hedge.delay().min(HEDGE_DELAY_MAX)
+        self.hedge.delay().min(HEDGE_DELAY_MAX) + self.allowance
     }
 
     fn rest_the_slowest(&mut self, now: Time, asked: Progress) {
         let seats = self.replicas.len();
         let mut slowest_first = Vec::from_iter(0..seats);
         slowest_first.sort_by_key(|&seat| Reverse(self.slowness(now, seat)));
-        let spare = self.spare.saturating_sub(usize::from(self.answers < self.wary_until));
+        let stragglers = self.replicas.iter().filter(|it| it.pace > Pace::Even).count();
+        let is_wary = self.answers < self.wary_until && stragglers < self.spare;
+        let spare = self.spare - usize::from(is_wary);
         let guardians = slowest_first.into_iter().enumerate().filter(|&(_, seat)| seat != WARD);
         for (rank_among_guardians, (rank, seat)) in guardians.enumerate() {
             let duty = if rank < spare {
@@ -270,7 +346,7 @@ impl Thrift {
             };
             // The listeners of entries that are held back have been told by others.
             if self.replicas[seat].duty != duty {
-                self.replicas[seat].duty = duty;
+                (self.replicas[seat].duty, self.replicas[seat].is_deferred) = (duty, false);
                 self.send_batch(seat, asked);
             }
         }
@@ -278,15 +354,29 @@ impl Thrift {
 
     /// A replica that is late at this moment is slower than any average shows.
     fn slowness(&self, now: Time, seat: Seat) -> impl Ord + use<> {
-        let Replica { stopwatch, answer_time, duty, .. } = &self.replicas[seat];
+        let Replica { stopwatch, answer_time, duty, pace, is_deferred, .. } = &self.replicas[seat];
         let waited = stopwatch.started_at.map(|at| now.since(at));
         let handicap = if *duty == Duty::Rest { *answer_time / HYSTERESIS } else { Duration::ZERO };
-        (waited.filter(|&waited| waited >= self.hedge_delay()), *answer_time + handicap, seat)
+        let overdue = waited.filter(|&waited| waited >= self.hedge_delay());
+        let is_stuck = waited.is_some_and(|it| it >= ANSWER_TIME_MAX + self.allowance);
+        (*is_deferred, is_stuck, *pace, overdue, *answer_time + handicap, seat)
     }
 
     fn wake(&mut self, seat: Seat, asked: Progress) {
         self.send_held(seat, asked);
-        self.replicas[seat].duty = Duty::ProofsAndForces;
+        (self.replicas[seat].duty, self.replicas[seat].is_deferred) =
+            (Duty::ProofsAndForces, false);
+    }
+}
+
+impl Replica {
+    /// How much later than others it is woken.
+    fn grace(&self) -> Duration {
+        match self.duty {
+            Duty::Rest if self.is_deferred => DEFERRED_GRACE,
+            Duty::Rest if self.pace > Pace::Even => STRAGGLERS_GRACE,
+            _ => Duration::ZERO,
+        }
     }
 }
 
@@ -305,6 +395,14 @@ impl Batch {
             }
             other => other.replace(append),
         }
+    }
+
+    /// Keeps so many entries, and gives the rest.
+    fn split_off(&mut self, kept: usize) -> Option<Append> {
+        let first = self.append.as_mut().filter(|it| it.entries.len() > kept)?;
+        let entries = first.entries.split_off(kept);
+        let (after, checksum) = (end_of(first), first.entries[kept - 1].checksum);
+        Some(Append { after, checksum, entries, ..first.clone() })
     }
 
     fn is_full(&self, bytes_max: usize) -> bool {
