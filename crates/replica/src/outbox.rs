@@ -252,3 +252,16 @@ impl Outbox {
         sums.into_iter()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counter_goes_by_its_name_wherever_that_is_in_memory() {
+        let (mut out, names) = (Outbox::default(), "forces_unasked forces");
+        [&names[..6], &names[..14], &names[15..]].into_iter().for_each(|name| out.count(name));
+        assert!(out.counters().eq([("forces", 2), ("forces_unasked", 1)]));
+        assert_eq!(out.counter("forces"), 2);
+    }
+}

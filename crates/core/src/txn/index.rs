@@ -155,3 +155,55 @@ impl Complete<'_> {
         found.map(|(_, txn)| txn)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn txn(sequence: usize) -> TxnId {
+        TxnId { birth: 0, term: 1, sequence: sequence as u64 }
+    }
+
+    fn branches(index: &mut Index, count: usize) -> Vec<Ties> {
+        let begin = |at| {
+            let mut ties = Ties::default();
+            [0, 1, 0].into_iter().for_each(|host| ties.note(Tie::Host(host)));
+            index.update(txn(at), &mut ties);
+            ties
+        };
+        (0..count).map(begin).collect()
+    }
+
+    #[test]
+    fn a_question_lists_few_branches_and_finds_all() {
+        let mut index = Index::default();
+        let mut all = branches(&mut index, UNLISTED_BRANCHES_MAX + 5);
+        assert_eq!(index.listed.get_mut().len(), 2 * 5);
+        index.remove(txn(1), &mut all[1]);
+        let complete = index.complete(|txn| &all[txn.sequence as usize]);
+        assert!(complete.tied_to(Tie::Host(1)).eq((0..all.len()).filter(|&it| it != 1).map(txn)));
+        assert!(complete.born_in(txn(0)..txn(4)).eq([0, 2, 3].map(txn)));
+    }
+
+    #[test]
+    fn a_branch_leaves_nothing_however_much_of_it_was_listed() {
+        let mut index = Index::default();
+        let mut all = branches(&mut index, 3);
+        index.complete(|txn| &all[txn.sequence as usize]);
+        for (at, repeats) in [(1, 1), (2, 1000)] {
+            for _ in 0..repeats {
+                all[at].note(Tie::Guardians);
+                index.update(txn(at), &mut all[at]);
+            }
+            assert!(all[at].noted.get_mut().all.len() <= 3 + UNLISTED_TIES_MAX);
+        }
+        assert_eq!(
+            index.complete(|it| &all[it.sequence as usize]).tied_to(Tie::Guardians).count(),
+            2
+        );
+        all[0].note(Tie::Guardians);
+        index.update(txn(0), &mut all[0]);
+        all.iter_mut().enumerate().for_each(|(at, ties)| index.remove(txn(at), ties));
+        assert!(index.listed.get_mut().is_empty() && index.unlisted.get_mut().is_empty());
+    }
+}

@@ -235,3 +235,29 @@ fn refusal(reason: Reason, why: &str, keys: Keys) -> Abort {
     let advice = "lock for an update from the start, or make such calls one after the other";
     Abort::new(reason, format!("{why} {key:.100}: {advice}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_call_waits_for_all_that_the_first_has_used_alone() {
+        let (txn, now) = (TxnId::default(), Duration::ZERO);
+        let key = |number: usize| Bytes::from(number.to_string());
+        for count in [1, LISTED_MAX, LISTED_MAX + 1] {
+            let mut order = CallOrder::default();
+            order.begin(txn, 1, None, None);
+            for number in 0..count {
+                assert_eq!(order.lock(now, (txn, 1), &key(number), Mode::Exclusive), Ok(Turn::Now));
+            }
+            assert_eq!(order.txns.is_empty(), count <= LISTED_MAX);
+            order.begin(txn, 2, None, None);
+            for number in 0..=count {
+                let turn = if number < count { Turn::Later } else { Turn::Now };
+                assert_eq!(order.lock(now, (txn, 2), &key(number), Mode::Shared), Ok(turn));
+            }
+            [1, 2].into_iter().for_each(|call| order.end(txn, call));
+            assert!(order.is_idle(txn));
+        }
+    }
+}
