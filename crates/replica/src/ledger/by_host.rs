@@ -1,7 +1,7 @@
 //! A map by hosts, for tables that have a row for nearly every host.
 //!
 //! Each replica looks several rows up for each transaction. In a fleet of hundreds, a tree would take a dozen misses of
-//! the processor's cache for each, and this takes one.
+//! the processor's cache for each, and this takes one if no row is missing.
 
 use amalgam_wire::HostId;
 
@@ -37,11 +37,12 @@ impl<T> ByHost<T> {
 
     /// Where its row is, or would be. That is at the host's own number, less at most one for each host that has none.
     fn find(&self, host: HostId) -> Result<usize, usize> {
-        let Some(&(last, _)) = self.0.last().filter(|&&(last, _)| host <= last) else {
-            return Err(self.0.len());
+        let rows = &self.0[..self.0.len().min((host as usize).saturating_add(1))];
+        let Some(&(last, _)) = rows.last().filter(|&&(last, _)| host <= last) else {
+            return Err(rows.len());
         };
-        let first = (self.0.len() - 1).saturating_sub((last - host) as usize);
-        let near = &self.0[first..=(self.0.len() - 1).min(host as usize)];
+        let first = (rows.len() - 1).saturating_sub((last - host) as usize);
+        let near = &rows[first..];
         near.binary_search_by_key(&host, |&(host, _)| host)
             .map(|at| first + at)
             .map_err(|at| first + at)
