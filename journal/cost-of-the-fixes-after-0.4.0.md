@@ -1,5 +1,7 @@
 # What the fixes after 0.4.0 cost
 
+> **Partly superseded.** With LTO, and after [some savings](cpu-on-real-machines.md#against-040), the Rust store and the hot key are level with 0.4.0.
+
 We timed 0.4.0 (`ba30739e`) and `5cbda4a9` in alternating runs. **The main job needs at most 5% more CPU. Stores, Python and the PostgreSQL adapter carry 20 to 40% less, and a hot key's p99 is higher.**
 One line [wins back](#one-cause-is-shown) much of the adapter's loss. No commit after `5cbda4a9` was timed.
 
