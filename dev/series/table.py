@@ -117,6 +117,8 @@ class Row:
             yield f"not judged: {doubts}"
         if (locks := report.get("stranded_locks", {})).get("count"):
             yield f"{locks['count']} stranded locks were free after {three_times(locks)}"
+        if (locks := report.get("stranded_locks_of_bystanders", {})).get("count"):
+            yield f"{locks['count']} of them had bystanders waiting: {three_times(locks)}"
         if convoys := report["convoys"]:
             yield "{waits} waits stood throughout and {aborted} aborted".format(**convoys)
             cycles = "cycles: {victims} victims, {without_victim} without".format(**convoys)

@@ -89,6 +89,25 @@ impl Locks {
 /// For each lock that a failed host's transaction left on a sound host, and that somebody wanted: the longest
 /// that one call waited for it after the fault.
 pub fn stranded(all: &[Transaction], faults: &[Fault]) -> Latency {
+    stranded_for(all, faults, |_| true)
+}
+
+/// The same for the waiters that need no host which is struck meanwhile. Any other may be waiting for that host, and
+/// not for the lock: a history times only the owner's whole call.
+pub fn stranded_for_bystanders(all: &[Transaction], faults: &[Fault]) -> Latency {
+    stranded_for(all, faults, |attempt| {
+        let is_meanwhile =
+            |it: &&Fault| it.at_us <= attempt.end_us && attempt.begin_us < it.until_us();
+        let needs = |host| attempt.from == host || attempt.ops.iter().any(|op| op.host == host);
+        !faults.iter().filter(is_meanwhile).flat_map(|it| &it.hosts).any(|&host| needs(host))
+    })
+}
+
+fn stranded_for(
+    all: &[Transaction],
+    faults: &[Fault],
+    counts: impl Fn(&Attempt) -> bool,
+) -> Latency {
     let takes_hosts = |it: &&Fault| {
         it.kind.kills_manager() || matches!(it.kind, FaultKind::Pause | FaultKind::Cut { .. })
     };
@@ -118,7 +137,7 @@ pub fn stranded(all: &[Transaction], faults: &[Fault]) -> Latency {
             let free_us = cell.iter().filter_map(|(_, op)| op.done_us).min().unwrap_or(u64::MAX);
             let waited_us =
                 |(it, op): &Use| it.over_us(op).min(free_us).saturating_sub(op.sent_us.max(at_us));
-            waits_us.extend(cell.iter().map(waited_us).max());
+            waits_us.extend(cell.iter().filter(|(it, _)| counts(it)).map(waited_us).max());
         }
     }
     waits_us.into_iter().collect()

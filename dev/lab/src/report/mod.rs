@@ -104,6 +104,8 @@ pub struct Report {
     pub restarts: Latency,
     /// How long a call waited, after a host had failed, for a lock that a transaction from there had left.
     pub stranded_locks: Latency,
+    /// The same, without the waiters that need a failed host themselves.
+    pub stranded_locks_of_bystanders: Latency,
     /// With faults: the second with the worst p99, among transactions that neither touched a failed
     /// host nor queued behind one that did.
     pub worst_bystander_second: Option<Second>,
@@ -186,6 +188,7 @@ impl Report {
             faults: history.faults.clone(),
             restarts: restarts::times(history, load_end_us),
             stranded_locks: locks::stranded(&all, &history.faults),
+            stranded_locks_of_bystanders: locks::stranded_for_bystanders(&all, &history.faults),
             worst_bystander_second: bystanders.iter().max_by_key(|it| it.latency.p99_us).cloned(),
             bystanders,
             timeline: timeline::intervals(&all),

@@ -211,3 +211,18 @@ fn a_wait_for_a_failed_hosts_lock_counts_from_the_fault_until_the_first_answer()
     let waits = Report::new(&history, &Facts::default()).stranded_locks;
     assert_eq!((waits.count, waits.max_us), (1, 299_800));
 }
+
+#[test]
+fn a_waiter_that_needs_another_failed_host_is_left_out_of_the_bystanders_waits() {
+    let mut holder = Attempt { from: 3, outcome: Outcome::Unknown, ..commit(1, 0, (0, 5), &["a"]) };
+    holder.end_us = 900_000;
+    let mut history = history([Attempt { from: 2, ..commit(2, 0, (8, 310), &["a"]) }, holder]);
+    history.faults.push("kill@10ms+2s:3".parse().unwrap());
+    let counts = |history: &_| {
+        let report = Report::new(history, &Facts::default());
+        [report.stranded_locks.count, report.stranded_locks_of_bystanders.count]
+    };
+    assert_eq!(counts(&history), [1, 1]);
+    history.faults.push("cut@11ms+2s:2".parse().unwrap());
+    assert_eq!(counts(&history), [1, 0]);
+}

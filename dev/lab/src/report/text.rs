@@ -28,6 +28,10 @@ impl Report {
         );
         if self.stranded_locks.count > 0 {
             rows.push(("waits for a failed host's locks".into(), &self.stranded_locks));
+            rows.push((
+                "  of those that need no such host".into(),
+                &self.stranded_locks_of_bystanders,
+            ));
         }
         if self.restarts.count > 0 {
             rows.push(("restarted hosts served after".into(), &self.restarts));
