@@ -21,7 +21,7 @@ use crate::{
     clock::{self, Clock, Wait},
     disk::{self, Disk, wreck::Wreck},
     links::Links,
-    load::Meter,
+    load::{Meter, Usage},
     machine::Machine,
     open_files,
     poller::{Source, Turn},
@@ -193,9 +193,11 @@ impl Daemon {
 
     fn turn(&mut self, events: &Events) -> Result<()> {
         self.turn.now = self.clock.now();
-        if let Some(busy) = self.meter.begin_turn(self.turn.now) {
+        if let Some(Usage { busy, waited }) = self.meter.begin_turn(self.turn.now) {
             self.host.note_busy(self.turn.now, busy);
+            self.host.note_wait_for_core(self.turn.now, waited);
             self.host.outbox().add("loop_busy_us", busy.as_micros() as u64);
+            self.host.outbox().add("loop_waited_us", waited.as_micros() as u64);
         }
         for event in events {
             self.read(event)?;

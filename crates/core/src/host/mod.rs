@@ -342,6 +342,11 @@ impl Host {
         self.cx.strain.note_busy(now, busy);
     }
 
+    /// Says for how long the driver's loop has waited for a core since the last such call, which is due as often.
+    pub fn note_wait_for_core(&mut self, now: Time, waited: Duration) {
+        self.cx.peers.pacing.note_wait_for_core(now, waited);
+    }
+
     /// Says which new work the host takes from now on.
     pub fn set_intake(&mut self, intake: Intake) {
         self.txns.set_intake(intake);

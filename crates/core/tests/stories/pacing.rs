@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use amalgam_core::Input;
+use amalgam_core::{Input, Time};
 use amalgam_wire::{
-    Outcome,
+    HostId, Outcome,
     peer::Message,
     replica::{Body, GroupMessage},
 };
@@ -42,6 +42,68 @@ fn use_links(stage: &mut Stage, store: Process) {
     let other = stage.owner(0);
     stage.write_once(other, store);
     assert_eq!(stage.returned(other), Ok(()));
+}
+
+/// The host's loop has long waited for a core for this share of its time.
+fn starve(stage: &mut Stage, host: HostId, share: f32) {
+    stage.pass_ms(3000);
+    let now = stage.now;
+    stage.host(host).note_wait_for_core(Time(now.0 - 3_000_000), Duration::ZERO);
+    stage.host(host).note_wait_for_core(now, Duration::from_secs(3).mul_f32(share));
+}
+
+#[test]
+fn a_host_that_waits_for_cores_paces_its_links_unless_they_are_quicker_than_the_interval() {
+    for (share, round_trip_ms, is_paced) in [(0.5, 1, true), (0.05, 1, false), (0.5, 0, false)] {
+        let (mut stage, owner, store) = warm();
+        starve(&mut stage, 8, share);
+        time_links(&mut stage, round_trip_ms);
+        use_links(&mut stage, store);
+        stage.write_once(owner, store);
+        assert_eq!(stage.next(owner).is_none(), is_paced);
+        assert_eq!(stage.counter(8, "returns_proved_first") > 0, is_paced);
+        if is_paced {
+            stage.pass_ms(round_trip_ms.into());
+            assert_eq!(stage.returned(owner), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn a_host_that_waits_for_cores_tells_its_guardians_until_it_no_longer_does() {
+    let (mut stage, owner, store) = warm();
+    for (share, asked_ms) in [(0.2, Some(2)), (0.5, Some(4)), (0.0, None)] {
+        starve(&mut stage, 8, share);
+        stage.lose(|from, _, it| from == 8 && matches!(it, Message::Replica(_)));
+        let txn = stage.write_once(owner, store);
+        let Some((_, _, Message::Replica(sent))) = stage.lost.first() else { panic!("no entry") };
+        assert_eq!(sent.interval_ms, asked_ms);
+        stage.deliver_lost();
+        assert_eq!(stage.returned(owner), Ok(()));
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        assert!(stage.ended(store));
+    }
+}
+
+#[test]
+fn a_host_paces_its_links_to_peers_that_ask_for_it() {
+    for interval_ms in [Some(1), None] {
+        let (mut stage, owner, store) = warm();
+        time_links(&mut stage, 1);
+        use_links(&mut stage, store);
+        for guardian in 9..8 + replicas() {
+            let message =
+                GroupMessage { group: 8, sent_us: Some(1), interval_ms, ..GroupMessage::default() };
+            stage.input(8, Input::Message(guardian, message.into()));
+        }
+        stage.write_once(owner, store);
+        if interval_ms.is_some() {
+            assert_eq!(stage.next(owner), None);
+            stage.pass_ms(1);
+        }
+        assert_eq!(stage.returned(owner), Ok(()));
+    }
 }
 
 #[test]

@@ -162,7 +162,10 @@ impl World {
         if daemon.busy_until + self.mix.speeds.turn < now {
             self.kernel.charge(id, |it| it.wake_up);
         }
-        let asleep = daemon.wanted_at.take().unwrap_or(now).since(daemon.busy_until);
+        let wanted_at = daemon.wanted_at.take().unwrap_or(now);
+        let ready_at = wanted_at.max(daemon.busy_until).max(daemon.paused_until);
+        daemon.host.note_wait_for_core(reading, now.since(ready_at + self.mix.speeds.turn));
+        let asleep = wanted_at.since(daemon.busy_until);
         let awake = now.since(mem::replace(&mut daemon.turned_at, now)).saturating_sub(asleep);
         daemon.host.note_busy(reading, awake.saturating_sub(self.mix.speeds.turn));
         daemon.busy_until = now + cpu * daemon.inbox.len() as u32;

@@ -69,6 +69,11 @@ impl Gauge {
         self.delay() >= FULL_DELAY_MIN
     }
 
+    /// The lower quartile of the last whole window, or zero before the first.
+    pub fn round_trip(&self) -> Duration {
+        self.last_quartile
+    }
+
     /// The lower quartile of its round trips, if it has just seen a whole window of them, and no queue.
     pub fn calm_round_trip(&self, now: Time) -> Option<Duration> {
         let is_calm = self.base.is_some_and(|base| self.last_quartile <= 2 * base + MARGIN);

@@ -1,8 +1,9 @@
-//! Pacing: while packets queue on a link, the replicas' messages wait for each other and leave together.
+//! Pacing: where packets are dear, the replicas' messages wait for each other and leave together.
 //!
 //! The members of a copyset guard each other, so one link carries the appends of one group and the answers of
-//! another. A paced link sends at most one packet of those in each *interval*, which its [`gauge`] sets.
-//! An operator may set a least interval, and all those links are then always paced.
+//! another. A paced link sends at most one packet of those in each *interval*. That is the longest of three: its
+//! [`gauge`] sets one while packets queue on the way, a [`shortage`] of cores at either end sets one, and so may an operator.
+//! Intervals begin at multiples of their length, so that one turn serves all links, and an entry's copies leave together.
 //!
 //! Any other message leaves at once, and takes the waiting ones along. So does whatever a contended transaction
 //! waits for, unless the link is still *full*: a jam makes most work contended, which must not keep the jam up.
@@ -10,6 +11,7 @@
 //! The order of a link never changes, so to Raft it is only slow, and nothing here bears on safety.
 
 mod gauge;
+mod shortage;
 
 use std::{mem, time::Duration};
 
@@ -20,7 +22,10 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashMap;
 
-use self::gauge::Gauge;
+use self::{
+    gauge::Gauge,
+    shortage::{Request, Shortage},
+};
 use crate::{Outbox, Output, Time};
 
 /// An append with so many bytes fills a packet by itself.
@@ -35,6 +40,7 @@ const UNEVEN_ROUND_TRIP: Duration = Duration::from_millis(50);
 pub(crate) struct Pacing {
     /// See [`crate::Config::packet_interval`].
     pub interval_min: Duration,
+    shortage: Shortage,
     links: FxHashMap<HostId, Link>,
     /// The peers whose links have an interval.
     paced: Vec<HostId>,
@@ -43,6 +49,9 @@ pub(crate) struct Pacing {
 #[derive(Default)]
 struct Link {
     gauge: Gauge,
+    request: Request,
+    /// Zero unless it is paced.
+    interval: Duration,
     /// When its last packet left.
     sent_at: Time,
     held: Vec<Message>,
@@ -51,19 +60,35 @@ struct Link {
 }
 
 impl Link {
-    fn interval(&self, least: Duration) -> Duration {
-        self.gauge.interval().max(least)
+    fn set_interval(&mut self, now: Time, shortage: &Shortage, least: Duration) {
+        let for_cores = self.request.interval(now, shortage, self.gauge.round_trip());
+        self.interval = self.gauge.interval().max(for_cores).max(least);
+    }
+
+    fn opens_at(&self) -> Time {
+        if self.interval.is_zero() {
+            self.sent_at
+        } else {
+            self.sent_at.floor(self.interval) + self.interval
+        }
     }
 }
 
 impl Pacing {
-    /// Reads the times that a peer's message carries.
+    /// See [`crate::Host::note_wait_for_core`].
+    pub fn note_wait_for_core(&mut self, now: Time, waited: Duration) {
+        self.shortage.note_wait(now, waited);
+    }
+
+    /// Reads the times that a peer's message carries, and its request.
     pub fn note_message(&mut self, now: Time, from: HostId, message: &Message) {
         let Message::Replica(message) = message else { return };
         if is_direct(message) && message.sent_us.or(message.echo_us).is_some() {
             let link = self.links.entry(from).or_default();
             link.gauge.read(now, message);
-            if !link.interval(self.interval_min).is_zero() && !self.paced.contains(&from) {
+            link.request = Request::new(now, message.interval_ms.unwrap_or(0));
+            link.set_interval(now, &self.shortage, self.interval_min);
+            if !link.interval.is_zero() && !self.paced.contains(&from) {
                 self.paced.push(from);
             }
         }
@@ -86,6 +111,7 @@ impl Pacing {
                 Output::Message(to, Message::Replica(message)) if is_direct(message) => {
                     let link = self.links.entry(*to).or_default();
                     link.gauge.stamp(now, message);
+                    message.interval_ms = Some(self.shortage.interval_ms()).filter(|&it| it > 0);
                     link.sent_at = now;
                 }
                 Output::Message(to, _) if self.paced.contains(to) => {
@@ -98,7 +124,7 @@ impl Pacing {
 
     pub fn wake_at(&self) -> Option<Time> {
         let waiting = self.paced_links().filter(|link| !link.held.is_empty());
-        waiting.map(|link| link.sent_at + link.interval(self.interval_min)).min()
+        waiting.map(Link::opens_at).min()
     }
 
     /// Whether packets are the limit on more than one link, and so not just at one busy peer.
@@ -124,7 +150,7 @@ impl Pacing {
 
     /// The longest that a message now waits on any link. A round trip can take up to twice this longer.
     pub fn interval(&self) -> Duration {
-        self.paced_links().map(|link| link.interval(self.interval_min)).max().unwrap_or_default()
+        self.paced_links().map(|link| link.interval).max().unwrap_or_default()
     }
 
     fn paced_links(&self) -> impl Iterator<Item = &Link> {
@@ -135,7 +161,8 @@ impl Pacing {
         for peer in &self.paced {
             let link = self.links.entry(*peer).or_default();
             link.gauge.relax(now);
-            link.is_closed = now < link.sent_at + link.interval(self.interval_min)
+            link.set_interval(now, &self.shortage, self.interval_min);
+            link.is_closed = now < link.opens_at()
                 && link.held.len() < HELD_MAX
                 && (link.gauge.is_full() || !out.hurried.contains(peer));
         }
@@ -171,7 +198,7 @@ impl Pacing {
                     .rev()
                     .for_each(|it| outputs.push_front(Output::Message(peer, it)));
             }
-            !link.interval(self.interval_min).is_zero() || !link.held.is_empty()
+            !link.interval.is_zero() || !link.held.is_empty()
         });
         if held > 0 {
             out.add("messages_paced", held);

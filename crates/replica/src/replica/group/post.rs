@@ -107,6 +107,7 @@ impl Group {
             passed_on: None,
             sent_us: None,
             echo_us: None,
+            interval_ms: None,
             body: Some(body),
         };
         if let Way::Through(via) | Way::DirectAndThrough(via) = way {
