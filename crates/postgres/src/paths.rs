@@ -39,10 +39,26 @@ const HAS_CHANGED_ROW_TYPE: &str = "
                    JOIN pg_type whole ON whole.oid = coalesce(nullif(y.typelem, 0), y.oid)
                    WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384 AND deptype = 'n' AND age(d.xmin) > 0
                      AND EXISTS (SELECT FROM pg_attribute a WHERE attrelid = whole.typrelid AND age(a.xmin) <= 0))";
+/// Whether it has made a name that may hide a type in `public`, other than a table's. A simple statement claims no path for that.
+const HIDES_PUBLIC_TYPE: &str = "
+    SELECT EXISTS (SELECT FROM pg_type old JOIN pg_type new USING (typname) JOIN pg_namespace n ON n.oid = new.typnamespace
+                   WHERE old.oid >= 16384 AND old.typnamespace = to_regnamespace('public') AND old.typelem = 0
+                     AND (old.typrelid = 0 OR (SELECT relkind FROM pg_class c WHERE c.oid = old.typrelid) = 'c')
+                     AND new.oid <> old.oid AND (age(new.xmin) <= 0 OR age(n.xmin) <= 0) AND nspname !~ '^pg_')";
 /// A table or a view with one of these names, on which the transaction has no lock.
 const UNLOCKED_ROW_TYPE: &str = "
     SELECT FROM pg_class WHERE relname = ANY($1::text[]::name[]) AND oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f')
        AND NOT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = pg_class.oid)";
+/// After each of these, names come with their types.
+const DECLARERS: [&str; 7] = [
+    "declare",
+    "json_table",
+    "json_to_record",
+    "json_to_recordset",
+    "jsonb_to_record",
+    "jsonb_to_recordset",
+    "xmltable",
+];
 /// PostgreSQL cuts a longer name.
 const NAME_BYTES_MAX: usize = 63;
 
@@ -64,13 +80,18 @@ pub fn schemas_in(path: &str) -> Vec<String> {
     all
 }
 
-/// The names that a text may use as types: in a cast, or in a function's declarations.
+/// The names that a text may use as types: in a cast, before a row in quotes, or in a list of variables or columns.
 pub fn types_in(text: &str) -> BTreeSet<String> {
-    let has =
-        |word: &[u8]| text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
+    let has = |word: &str| {
+        text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+    };
     let (mut found, mut is_declaring) = (BTreeSet::new(), false);
     // A text may have megabytes, and no other statement runs meanwhile.
-    if !(text.contains("::") || has(b"cast") || has(b"declare")) {
+    let is_quoted = |(at, _): (usize, _)| text[..at].trim_end().ends_with(['\'', '$']);
+    if !(text.contains("::")
+        || ["cast", "declare", "to_record", "n_table", "xmltable"].into_iter().any(has)
+        || text.match_indices('(').any(is_quoted))
+    {
         return found;
     }
     // What came before the name in hand, and before its schema.
@@ -81,16 +102,20 @@ pub fn types_in(text: &str) -> BTreeSet<String> {
         }
         let is_name = matches!(lexeme.kind, Kind::Word | Kind::QuotedName);
         let follows = |words: &[&str]| before.is_some_and(|it| it.is_any(words));
-        let mut precedes = |words: &[&str]| lexemes.peek().is_some_and(|it| it.is_any(words));
+        let next = lexemes.peek().copied();
+        let precedes = |words: &[&str]| next.is_some_and(|it| it.is_any(words));
+        let precedes_row =
+            || next.and_then(Lexeme::string).is_some_and(|it| it.trim_start().starts_with('('));
         is_declaring &= !lexeme.is("begin");
         if is_name
             && (follows(&["::"])
                 || follows(&["as"]) && precedes(&[")", "[", "array"])
-                || is_declaring && !follows(&["declare", ";"]))
+                || precedes_row()
+                || is_declaring && !follows(&["declare", ";", ",", "(", "from", "join"]))
         {
             found.insert(lexeme.name().into_owned());
         }
-        is_declaring |= lexeme.is("declare");
+        is_declaring |= lexeme.is_any(&DECLARERS);
         if !(is_name && precedes(&["."])) {
             before = Some(lexeme);
         }
@@ -123,7 +148,9 @@ impl Locking<'_> {
             claims.extend(row.get::<bool>(1)?.then(|| of("$user")));
             claims.extend(row.get::<bool>(2)?.then(|| Claim::any(&FUNCTIONS)));
         }
-        if self.connection.value(HAS_CHANGED_ROW_TYPE, &[]).await? {
+        if self.connection.value(HAS_CHANGED_ROW_TYPE, &[]).await?
+            || self.connection.value(HIDES_PUBLIC_TYPE, &[]).await?
+        {
             claims.push(Claim::any(&FUNCTIONS));
         }
         Ok(claims)

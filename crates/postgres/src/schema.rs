@@ -20,12 +20,18 @@ use crate::{
 };
 
 /// Whether the transaction has added something that changes what an older statement means: a cast, an operator, or a
-/// function whose name another has.
+/// function, a collation or a setting of text search whose name another has.
 const HAS_ADDED_MEANING: &str = "
     SELECT EXISTS (SELECT FROM pg_cast WHERE oid >= 16384 AND age(xmin) <= 0)
         OR EXISTS (SELECT FROM pg_operator WHERE oid >= 16384 AND age(xmin) <= 0)
         OR EXISTS (SELECT FROM pg_proc new JOIN pg_proc old USING (proname)
-                   WHERE new.oid >= 16384 AND age(new.xmin) <= 0 AND age(old.xmin) > 0)";
+                   WHERE new.oid >= 16384 AND age(new.xmin) <= 0 AND age(old.xmin) > 0)
+        OR EXISTS (SELECT FROM pg_collation new JOIN pg_collation old USING (collname)
+                   WHERE new.oid >= 16384 AND age(new.xmin) <= 0 AND old.oid <> new.oid)
+        OR EXISTS (SELECT FROM pg_ts_config new JOIN pg_ts_config old USING (cfgname)
+                   WHERE new.oid >= 16384 AND age(new.xmin) <= 0 AND old.oid <> new.oid)
+        OR EXISTS (SELECT FROM pg_ts_dict new JOIN pg_ts_dict old USING (dictname)
+                   WHERE new.oid >= 16384 AND age(new.xmin) <= 0 AND old.oid <> new.oid)";
 /// Whether a statement that has just run may have used a type of the user's: by a table that it has locked, or by one of the
 /// names in `$1`. Nothing shows the use of a label, an operator, a cast or a setting of text search, so any one counts.
 const MAY_USE_OWN_TYPES: &str = "
@@ -39,7 +45,8 @@ const MAY_USE_OWN_TYPES: &str = "
 /// To `ALTER` or `DROP` one of these changes [`FUNCTIONS`]. The counts cannot tell that from making one, or from dropping a table.
 const ALTERED: [&str; 6] = ["collation", "domain", "owned", "schema", "text", "type"];
 /// The tables whose readers PostgreSQL would let a change pass: those that may have got an heir, with `$1` those
-/// whose schema may have got another name, and those in `public` or its search path that a relation of its own may hide. `$2` is the table of commits.
+/// whose schema may have got another name, and those in `public` or its search path that a relation may hide which it has
+/// changed, or whose schema's name or rights it has. `$2` is the table of commits.
 const UNGUARDED: &str = "
     WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
     SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class t
@@ -50,7 +57,8 @@ const UNGUARDED: &str = "
         OR relkind IN ('r', 'p') AND relnamespace IN (
                SELECT n.oid FROM pg_namespace n WHERE nspname = ANY(current_schemas(false) || 'public'::name))
            AND EXISTS (SELECT FROM pg_class new WHERE new.relname = t.relname AND new.oid <> t.oid
-                       AND age(new.xmin) <= 0 AND (new.oid, 'AccessExclusiveLock') IN (TABLE held))
+                       AND (age(new.xmin) <= 0 AND (new.oid, 'AccessExclusiveLock') IN (TABLE held)
+                            OR new.relnamespace IN (SELECT n.oid FROM pg_namespace n WHERE age(n.xmin) <= 0)))
            AND has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE'))
       AND NOT EXISTS (SELECT FROM held WHERE relation = t.oid AND mode IN ('ExclusiveLock', 'AccessExclusiveLock'))
     ORDER BY oid";

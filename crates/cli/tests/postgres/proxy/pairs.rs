@@ -333,6 +333,38 @@ async fn nothing_that_a_reader_has_named_is_hidden_or_changed_whatever_its_searc
 }
 
 #[tokio::test]
+async fn no_rarer_change_gives_a_name_another_meaning_for_its_reader() {
+    let site = Site::start().await;
+    let schema = "CREATE SCHEMA spare CREATE TABLE plain (id int, c int);
+        CREATE SCHEMA shut CREATE TABLE moods (id int, c int); REVOKE USAGE ON SCHEMA shut FROM clerk;
+        CREATE TEXT SEARCH CONFIGURATION a.stems (COPY = english); CREATE COLLATION a.sorted FROM \"C\"";
+    site.direct.batch_execute(schema).await.unwrap();
+    let (usual, rename) = (r#""$user", public"#, "ALTER TABLE loose RENAME c TO d");
+    for (path, read, write) in [
+        (
+            "b, public",
+            "SELECT 1.5::small FROM plain WHERE id = 1",
+            "CREATE DOMAIN b.small AS numeric",
+        ),
+        (usual, "SELECT c FROM plain WHERE id = 1", "ALTER SCHEMA spare RENAME TO clerk"),
+        ("shut, public", "SELECT c FROM moods WHERE id = 1", "GRANT USAGE ON SCHEMA shut TO clerk"),
+        (
+            "b, a",
+            "SELECT to_tsvector('stems', 'dogs')",
+            "CREATE TEXT SEARCH CONFIGURATION b.stems (COPY = simple)",
+        ),
+        ("b, a", "SELECT 'a' < 'B' COLLATE sorted", "CREATE COLLATION b.sorted FROM \"POSIX\""),
+        (usual, "SELECT to_json(loose '(1,2,c)')", rename),
+        (usual, "SELECT to_json(v) FROM json_to_record('{}') AS r(v loose, w int)", rename),
+    ] {
+        let before = format!("SET LOCAL search_path = {path}");
+        let pair = Pair { read, write, around_read: [&before, ""], ..Pair::default() };
+        site.assert_one_waits(pair).await;
+        site.assert_one_waits(Pair { is_write_first: true, ..pair }).await;
+    }
+}
+
+#[tokio::test]
 async fn a_new_tenant_waits_for_no_reader_of_another() {
     let Site { reader, writer, .. } = &Site::start().await;
     let read = "BEGIN; SET LOCAL search_path = a, b, public; SELECT count(*) FROM far";
