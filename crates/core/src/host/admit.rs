@@ -61,6 +61,9 @@ impl Host {
         if let Some(lateness) = strain.note_turn(*now, next_due) {
             stragglers.note_lateness(lateness, replicas.lags_mut());
         }
+        if replicas.standing() != Standing::Open {
+            stragglers.note_closed(*now);
+        }
         let transactions = self.txns.table().len();
         stragglers.note_turn(*now, transactions, strain, config, replicas.lags_mut(), out);
         peers.note_strain(strain);

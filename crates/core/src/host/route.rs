@@ -297,11 +297,13 @@ impl Host {
     fn handle_message(&mut self, from: HostId, message: Message) {
         let Self { cx, txns, fencing, admission, detector, .. } = self;
         match message {
-            Message::Call(Call { txn, marks, lag_us, .. }) => {
+            Message::Call(Call { txn, marks, lag_us, age, .. }) => {
                 cx.marks.set(txn, marks.into());
                 if from != cx.config.host {
                     admission.handle_call(marks.into());
                     cx.stragglers.note_work(lag_us);
+                    let is_retry = Marks::from(marks).contains(Marks::RETRY);
+                    cx.stragglers.note_call(cx.now, cx.now.since(Time(age)) * u32::from(is_retry));
                 }
                 txns.handle_message(&mut cx.for_txns(), from, message);
                 if txns.table().age(txn).is_none() {

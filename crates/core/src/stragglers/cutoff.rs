@@ -7,6 +7,9 @@
 //! A stall makes one turn long, and the host then catches up. So only a queue that *stands* counts, as in CoDel: the
 //! shortest of the last few turns. The cutoff moves on more slowly than time while that is over its target, and faster
 //! while it is under. It ends as soon as it has caught up with the present.
+//!
+//! After an outage the retries of all that needed the host come as a *herd*, and would pass a cutoff that began at the
+//! present. So it then begins at twice their mean age, which is about when the outage did.
 
 use std::time::Duration;
 
@@ -18,6 +21,9 @@ const TURNS: usize = 3;
 const TARGET: Duration = Duration::from_millis(30);
 /// With fewer transactions under way, it is not they that make the turns long.
 const FEW: usize = 16;
+/// The age of a herd is over about so many calls, each of which counts for no more than that.
+const HERD_CALLS: u32 = 32;
+const HERD_AGE_MAX: Duration = Duration::from_secs(30);
 /// The queue must be over its target for so long before there is a cutoff.
 const ONSET: Duration = Duration::from_millis(300);
 /// A host that has lately had a cutoff gets the next without that wait.
@@ -43,6 +49,9 @@ pub(super) struct Cutoff {
     over_at: Time,
     under_at: Time,
     used_at: Option<Time>,
+    /// Soon after an outage: for how long the transactions of the last calls have been trying, on average.
+    herd_age: Duration,
+    herd_until: Time,
 }
 
 impl Cutoff {
@@ -54,14 +63,32 @@ impl Cutoff {
         let queue = if transactions < FEW { Duration::ZERO } else { self.queue() };
         *(if queue > TARGET { &mut self.over_at } else { &mut self.under_at }) = now;
         let Some(at) = self.at else {
-            let onset = if self.was_used_within(now, MEMORY) { TICK } else { ONSET };
-            self.at = (may_begin && now.since(self.under_at) >= onset).then_some(now + LEAD);
+            let onset = if self.was_used_within(now, MEMORY) || self.herd_age > ONSET {
+                TICK
+            } else {
+                ONSET
+            };
+            let start = Time((now + LEAD).0.saturating_sub(2 * self.herd_age.as_micros() as u64));
+            self.at = (may_begin && now.since(self.under_at) >= onset).then_some(start);
             return;
         };
         let most = SPEED_MAX + now.since(self.over_at).div_duration_f64(STEP_MAX);
         let speed = TARGET.div_duration_f64(queue).powi(2).clamp(SPEED_MIN, most);
         self.at = Some(at + turn.min(STEP_MAX).mul_f64(speed)).filter(|&it| it < now + LEAD);
         self.used_at = Some(now);
+    }
+
+    /// The host takes no calls at this moment.
+    pub fn note_closed(&mut self, now: Time) {
+        self.herd_until = now + MEMORY;
+    }
+
+    /// A call has come. `tried_for` is zero for a first try.
+    pub fn note_call(&mut self, now: Time, tried_for: Duration) {
+        self.herd_age = match now < self.herd_until {
+            true => (self.herd_age * (HERD_CALLS - 1) + tried_for.min(HERD_AGE_MAX)) / HERD_CALLS,
+            false => Duration::ZERO,
+        };
     }
 
     fn queue(&self) -> Duration {

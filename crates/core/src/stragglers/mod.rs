@@ -142,6 +142,16 @@ impl Stragglers {
         self.usual_lag = (self.usual_lag * (weight - 1) + lag) / weight;
     }
 
+    /// A peer calls. `tried_for` is zero for a first try.
+    pub fn note_call(&mut self, now: Time, tried_for: Duration) {
+        self.cutoff.note_call(now, tried_for);
+    }
+
+    /// This host takes no calls at this moment.
+    pub fn note_closed(&mut self, now: Time) {
+        self.cutoff.note_closed(now);
+    }
+
     /// Whether this host has lately said that it is one.
     pub fn is_one(&self, now: Time) -> bool {
         self.row(now, self.this_host).is_some()

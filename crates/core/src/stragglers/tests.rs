@@ -52,3 +52,18 @@ fn a_minutes_backlog_ends_within_seconds_once_the_host_has_room() {
     assert!(turns.take(700, &[100], BUSY) > Some(60_000));
     assert_eq!(turns.take(1000, &[5], BUSY), None);
 }
+
+#[test]
+fn old_retries_make_a_cutoff_begin_in_the_past_only_after_an_outage() {
+    for was_closed in [false, true] {
+        let mut turns = Turns::new();
+        if was_closed {
+            turns.cutoff.note_closed(turns.now);
+        }
+        for ms in (0..200).map(|it| it % 5 * 1000) {
+            turns.cutoff.note_call(turns.now, Duration::from_millis(ms));
+        }
+        let behind = turns.take(3, &[50], BUSY);
+        assert_eq!(behind.is_some_and(|it| (3000..5000).contains(&it)), was_closed, "{behind:?}");
+    }
+}
