@@ -1,5 +1,7 @@
 # Stragglers, and how a jam spreads
 
+> [A later entry](slow-hosts.md) raises the bar for shedding, and deals with a host that cannot keep up.
+
 ## The problem
 Among hundreds of virtual machines a few always lose half of their CPU. On real ones, such a host's owners had a p99 of 21 s, and one of twelve jammed all the others.
 The figures here are single runs of `amalgam sim-load`, with `--services 10 --never-rolled-back --tail-ms 8`. On real machines they have run only [all together](four-hundred-hosts-again.md).

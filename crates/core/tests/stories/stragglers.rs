@@ -102,6 +102,19 @@ fn a_guardian_that_has_no_time_gets_its_entries_once_it_has() {
 }
 
 #[test]
+fn a_guardian_that_is_left_far_behind_pulls_the_ledger() {
+    let mut stage = Stage::with(HOSTS, |config| config.placement = Placement::ring(HOSTS, 6));
+    stage.redo_bytes = 200;
+    let (_, sent) = leave_a_guardian_behind(&mut stage);
+    stage.pass_ms(3000);
+    assert!(sent.get() < 300);
+    let [ward, guardian] =
+        [0, 1].map(|host| stage.host(host).replicas().ledger(0).unwrap().encode());
+    assert_eq!(ward, guardian);
+    assert!(stage.host(1).replicas().is_caught_up());
+}
+
+#[test]
 fn one_failure_does_not_need_such_a_guardian_but_two_wake_it() {
     let mut stage = stage();
     let ([owner, store], sent) = leave_a_guardian_behind(&mut stage);

@@ -1,0 +1,7 @@
+# Changed tests: a host that cannot keep up
+
+| test | change | why |
+| --- | --- | --- |
+| `a_busy_host_that_is_starved_is_deposed_once_at_most` | no longer expected to fail | [Its bug](bugs/starved-host-is-deposed-again-and-again.md) is fixed. Its load and limit are the same |
+| the tests in `overload/tests.rs` | pass `Admission::poll` a further argument, which says that no host has a cutoff | The method takes it |
+| `report_wait` in `stalls.rs` | is public | The new stories use it |
