@@ -1,5 +1,6 @@
 # A line at each hot lock
 
+> In a jam, a line now [gives way to fresh work](giving-way.md).
 > Since then [the invited have lost their extra place, and readers are invited together](stragglers.md).
 
 ## The problem

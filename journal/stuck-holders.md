@@ -1,5 +1,7 @@
 # Nobody who can yield waits behind a stuck holder
 
+> Since then [a holder is stuck after 100 ms, and tries are wary later](giving-way.md).
+
 ## The problem
 On 400 real machines the standard mix collapsed within three seconds, even with `machines_are_never_rolled_back` and as plans. Commits fell from 60,000 a second to 7,000, and never came back while the load lasted.
 A typical transaction that still committed had spent 885 of its 1,216 ms waiting for locks, and only 36 on its calls and its commit. So the machines mostly waited for each other.

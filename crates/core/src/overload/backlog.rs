@@ -12,8 +12,10 @@ use super::queue::Place;
 
 /// For each commit, so many fresh tries may be turned away before there is a limit, and so many of the backlog may then begin.
 const PER_COMMIT: f64 = 0.05;
-/// Beyond so many, refused tries cost enough to lengthen the holds that cause them. Below it, a full queue serves a hot key best.
-const JAM_PER_COMMIT: f64 = 0.2;
+/// Beyond so many, refused tries lengthen the holds that cause them. Below it, a full queue serves a hot key best.
+const JAM_PER_COMMIT: f64 = 0.3;
+/// The same while processors are busy, so that each refused try slows all others.
+const JAM_PER_COMMIT_IF_BUSY: f64 = 0.2;
 /// Fewer refusals than this say nothing about the fleet.
 const JAM_REFUSALS_MIN: f64 = 8.0;
 /// While timers are no later than this, the processors have room for the whole backlog.
@@ -52,7 +54,8 @@ impl Backlog {
 
     /// Whether locks turn so much fresh work away that their queues may be spreading.
     pub fn sees_jam(&self) -> bool {
-        self.refusals > (JAM_PER_COMMIT * self.commits).max(JAM_REFUSALS_MIN)
+        let per_commit = if self.is_limited() { JAM_PER_COMMIT_IF_BUSY } else { JAM_PER_COMMIT };
+        self.refusals > (per_commit * self.commits).max(JAM_REFUSALS_MIN)
     }
 
     pub fn note_begin(&mut self, is_uninvited: bool) {

@@ -65,14 +65,14 @@ fn a_crowded_try_holds_back_only_its_own_users_tries_that_cannot_yield() {
 }
 
 #[test]
-fn a_try_that_can_yield_is_wary_while_locks_refuse_over_a_fifth_of_fresh_work() {
+fn a_try_that_can_yield_is_wary_while_locks_refuse_over_three_tenths_of_fresh_work() {
     let (in_line, deadlock) = (Abort::in_line(), Abort::new(Reason::Deadlock, ""));
     // So many commits and aborts, of tries that began so many ms ago, and then so many ms of quiet.
     for (commits, aborts, abort, age_ms, quiet_ms, is_jam) in [
         (0, 8, &in_line, 0, 0, false),
         (0, 9, &in_line, 0, 0, true),
-        (400, 79, &in_line, 0, 0, false),
-        (400, 81, &in_line, 0, 0, true),
+        (400, 119, &in_line, 0, 0, false),
+        (400, 121, &in_line, 0, 0, true),
         (0, 100, &deadlock, 0, 0, false),
         (0, 100, &in_line, 10_000, 0, false),
         (0, 100, &in_line, 0, 1000, true),
@@ -91,6 +91,16 @@ fn a_try_that_can_yield_is_wary_while_locks_refuse_over_a_fifth_of_fresh_work() 
             [is_jam, false, false],
             "{commits} commits, and {aborts} of {abort:?} at {age_ms} ms, {quiet_ms} ms ago"
         );
+    }
+}
+
+#[test]
+fn on_busy_processors_a_fifth_is_a_jam() {
+    for (refusals, lateness_us, is_jam) in [(79, 300, false), (81, 300, true), (81, 200, false)] {
+        let mut backlog = Backlog::default();
+        (0..400).for_each(|it| backlog.note_end(true, it < refusals));
+        backlog.end_epoch(EPOCH, Duration::from_micros(lateness_us), 8, |_| true);
+        assert_eq!(backlog.sees_jam(), is_jam, "{refusals} refusals, {lateness_us} us late");
     }
 }
 
