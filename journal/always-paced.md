@@ -3,6 +3,8 @@
 `packet_interval_us = 2000` takes the default commit from 44 TCP segments to 23, and saves a sixth of the CPU where packets are dear. A calm transaction takes 6 ms longer, so it is off unless an operator asks.
 **We found no further packet that can go for free.**
 
+> **Partly superseded.** A host that waits for cores now [paces its links by itself](busy-links.md), and a third of the bare acknowledgements did go for free.
+
 ## The problem
 On [400 small machines](four-hundred-hosts.md) each segment cost about 100 µs in a tunnel. A machine that lost half of its CPU was past its capacity with the defaults, and that set the p99.
 [The gauge](paced-links.md#when-packets-are-the-limit) held back only 1.8 of 43 writes there. It starts once a round trip has doubled, and the usual machine was just short of that.

@@ -297,7 +297,8 @@ pub struct Config {
     pub force_pace: Duration,
     /// The links of a copyset are paced at least this much, even while no packets queue. 2 ms halve a busy fleet's
     /// packets, so that a slow machine keeps up. It is off because a calm transaction then takes 6 ms longer, with its
-    /// locks held. Turn it on where packets take much of the CPU, and no key is hot. See `journal/always-paced.md`.
+    /// locks held, and a host that waits for cores paces its links by itself. Turn it on where packets take much of the
+    /// CPU, but the kernel does not show that wait. See `journal/always-paced.md`.
     pub packet_interval: Duration,
     /// A turn passes over the parts that say that they are idle. Only the simulator turns this off, to show that those
     /// would have done nothing. See `journal/cheaper-turns.md`.
