@@ -1,5 +1,7 @@
 # Storms of news
 
+> Since this entry, [calls name terms](calls-name-terms.md), so a silent host makes few deaths.
+
 On [400 machines](four-hundred-hosts.md), one slow host could jam the fleet with news of dead transactions. [The first cures](stragglers.md#news) were never measured.
 **Most deaths came from calls that a closed host refused.** Pings now stand in for those calls, and a death costs a fifth to a seventh of what it did. Both hold only for over 48 hosts, and change no rule of safety.
 

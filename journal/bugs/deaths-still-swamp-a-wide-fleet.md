@@ -15,5 +15,9 @@ The same runs with `machines_are_never_rolled_back` held, though with a cut that
 ## The cause
 Probably what is left of [the storms of news](news-storm-jams-a-wide-fleet.md): the runs had 101,000 and 38,000 deaths, and each death still crosses every link. No profile was taken.
 
+## What has been done
+[Calls now name terms](../calls-name-terms.md), so a failed host makes one piece of news, and most other deaths are rationed. News also no longer costs each reply a second proof.
+Among 400 simulated hosts that left under a quarter of the deaths. Only real machines can show whether the jam is gone.
+
 ## Tests
-None. It needs hundreds of hosts at full load, of which a simulated second takes over two minutes.
+`named_terms.rs` counts the deaths. None shows the jam: it needs hundreds of hosts at full load, of which a simulated second takes over two minutes.

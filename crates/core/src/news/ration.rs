@@ -10,7 +10,7 @@ use amalgam_wire::Bucket;
 
 use crate::Time;
 
-/// With every host at its ration, each sends so many deaths a second over all its links, at seven bytes each.
+/// With every host at its ration, each sends so many deaths a second over all its links, at seven to ten bytes each.
 const SENT_PER_SECOND: f64 = 160_000.0;
 /// A host may save up the ration of so many seconds.
 const SECONDS_SAVED: f64 = 6.0;
