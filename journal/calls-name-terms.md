@@ -48,6 +48,9 @@ Each row is one run of `amalgam sim-load --services 4 --round-trip-ms 2.3 --tail
 | 400 hosts at 60,000 a second for 6 s, cool keys: four are cut off, four lose power, one is wiped, ten lose 53 to 74% | none | 9,400 | 78; 994 | 24,215 | 3.38 | 5,918 |
 | | all | 2,122 | 56; 903 | 5,267 | 0.01 | 5,477 |
 
+At `3ea7c73a`, which adds the [relief of slow hosts](slow-hosts.md) and [lines that give way](giving-way.md), the same case had about 1,800 deaths, but a p50 of 76 ms and 1,294 for bystanders.
+It sent 13 messages about late hosts for each transaction, and nearly twice the detector's. We did not separate those causes. The simulated loops are about 85% busy, where real ones are 50.
+
 Over half of the 2,122 seem to be on the hosts that were cut off, whose next term makes them void. Each run of 400 took over 15 minutes, so neither is long enough to show the real jam, or its absence.
 In the rush after a cut of 4 s, the ration moved bystanders' p99 from 505 to 432 ms with one seed, and from 567 to 720 with another.
 
