@@ -24,7 +24,7 @@ A line invited ahead, so that its lock's queue always had a waiter. That serves 
 Those tries filled the processors. Once a usual hold took 50 ms, every holder seemed stuck, and cool keys turned work away too.
 That refusals are the cause shows in the simulator: the first change below touches nothing but the moment of an invitation, and saves a fifth of the CPU. On the machines, taking the whole detector away left the aborted tries as they were.
 
-We did not trace a single cool transaction that took seconds. Two things could hold it for so long: a shrunken window, and the pace of old retries, which serves the oldest first. Both act only once processors are full.
+Cool keys have a second way to wait for seconds, which this design does not cure: [a host that cannot keep up holds all its owners back](bugs/swamped-host-sheds-cool-work-too.md). Which of the two struck in the first runs with a p99 of 10 s, we did not find out.
 
 ## The design
 **A line gives way.** It invites one retry each time that its lock falls free, so the backlog gets the time that fresh work leaves. The invited has a place at that lock even if fresh work came first.
@@ -103,7 +103,8 @@ In the same three pairs of runs, one hot key, one hot key with plans, and a calm
 In a jam the oldest gets one turn in 100, and no longer one in four, until it is 15 s older than the newcomers.
 
 ## What stands in the way
-The goal was 0.3 aborted tries for each commit. The machines had 0.73, and 0.31 with the word on rollbacks.
+The goal was 0.3 aborted tries for each commit. The machines had 0.73, and 0.31 with the word on rollbacks. Six later runs, with other trials' switches, had 0.81 to 1.45.
 
 - **The keys are past their limit.** In the run with 0.73, 18% of the transactions could not commit while the load lasted, and each of those must be turned away once. With those that merely found a queue full, locks refused 0.42 for each transaction. Only shorter holds can lower that, and the p99 of the whole mix, which stays at over ten seconds.
 - **A wait in line still spends a try** after half of the timeout: 0.17 for each transaction during that load, and more as the backlog drained. Such a try never begins, keeps its place, and costs one local message. `transact` counts time and not tries, so its users see nothing of it. To wait longer would leave the retry less of its deadline.
+- **One machine that loses over half of its CPU** took the p99 on cool keys to between 2.7 and 11 s in four of those six runs. [That bug is open](bugs/swamped-host-sheds-cool-work-too.md).

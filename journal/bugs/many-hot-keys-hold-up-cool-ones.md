@@ -15,6 +15,7 @@ But each lock's line kept its queue full, so all fresh work at a hot key was tur
 
 ## The fix
 In a jam [a line gives way to fresh work](../giving-way.md), and a holder counts as stuck later. That entry has the figures on real machines, and the cost. The hottest keys are still past their limit, and those who need them wait for seconds.
+So do [all owners on a host that cannot keep up](swamped-host-sheds-cool-work-too.md).
 
 ## Tests
 `past_the_limit_of_many_hot_keys_the_cool_ones_keep_twice_their_p99` folds that mix onto twelve simulated hosts, and has long round trips in place of slow machines. The hot keys took the cool ones' p99 from 136 ms to 339, and now take it to 273. That is at the limit: with two other seeds the factor was 1.96 and 2.10.

@@ -6,7 +6,7 @@ use amalgam_lab::{
     trace::{Op, Step, Trace, Transaction, ops},
     workload::Workload,
 };
-use amalgam_sim::load::{Conditions, Ending, play};
+use amalgam_sim::load::{Conditions, Ending, Overheads, play};
 
 const HOSTS: u16 = 12;
 const SERVICES: u16 = 3;
@@ -106,4 +106,30 @@ fn past_their_limit_the_hot_keys_of_the_mix_turn_few_tries_away() {
     let aborts = stories.iter().map(|it| it.aborts.len()).sum::<usize>();
     let per_commit = aborts as f64 / stories.len() as f64;
     assert!(per_commit <= 0.25, "{per_commit} aborted tries for each commit");
+}
+
+// Known issue: journal/bugs/swamped-host-sheds-cool-work-too.md
+#[test]
+#[should_panic(expected = "stands: swamped-host-sheds-cool-work-too")]
+fn hosts_that_cannot_keep_up_beside_hot_keys_let_first_tries_begin_within_a_second() {
+    let trace: Trace = Workload::new(18, 10, 2700.0, 4.0, 1).trace().collect();
+    let us = Duration::from_micros;
+    let conditions = Conditions {
+        replicas: 6,
+        never_rolled_back: true,
+        round_trip: us(2300),
+        tail: us(8000),
+        packets_per_second: None,
+        fsync: us(500),
+        cpu: us(10),
+        slow_cpu: us(90),
+        overheads: Some(Overheads::measured(None)),
+        drain: Duration::from_secs(10),
+    };
+    let (stories, _) = play(&trace, conditions, 1);
+    assert!(stories.iter().all(|it| matches!(it.end, Some((_, Ending::Done)))));
+    let first_tries = stories.iter().filter(|it| it.aborts.is_empty());
+    let longest = first_tries.map(|it| it.held_back).max().unwrap();
+    println!("one was held back for {longest:?}");
+    assert!(longest < Duration::from_secs(1), "stands: swamped-host-sheds-cool-work-too");
 }
