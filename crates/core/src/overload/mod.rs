@@ -408,7 +408,7 @@ impl Admission {
             Shortage::None if self.straggler.must_shed(now) => {
                 Shortage::Severe { factor: 1.0, least: FEW as f64 }
             }
-            Shortage::None if is_straggler || has_slow_link => Shortage::Own,
+            Shortage::None if is_straggler || has_slow_link => Shortage::Own { is_straggler },
             // Promise 2 is at stake on a host that is far behind.
             Shortage::None
                 if signals.is_strained && signals.lull > EPOCH && !self.window.carries_load() =>

@@ -39,8 +39,12 @@ pub(super) enum Shortage {
     /// Processors are busy, which may be the work of other programs. The host keeps the load that it has been carrying:
     /// it works mostly for other hosts, and would keep its own owners waiting for seconds to save those milliseconds.
     Mild,
-    /// This host alone is short of processors. The window stays wide, and bounds only a rush of its own owners.
-    Own,
+    /// This host alone is short of processors, or its link is slow. The window stays wide, and bounds only a rush of its
+    /// own owners.
+    Own {
+        /// Then its cutoff holds them back once it cannot keep up, so the window is twice as wide.
+        is_straggler: bool,
+    },
     /// Work queues for so long that the window must fall by this factor, or by a step, down to so many places.
     Severe {
         factor: f64,
@@ -130,9 +134,10 @@ impl Window {
                 let most = places.filter(|&it| it < few).map_or(f64::MAX, |it| it * STEP);
                 Some(least.max((used / STEP).floor()).min(most))
             }
-            (Shortage::Own, places) => {
+            (Shortage::Own { is_straggler }, places) => {
+                let most = if is_straggler { 2.0 * OWN_MAX } else { OWN_MAX };
                 let least = few.max(self.carried());
-                Some(places.map_or(OWN_MAX, |it| (it * STEP).clamp(least, OWN_MAX)))
+                Some(places.map_or(most, |it| (it * STEP).clamp(least, most)))
             }
             (Shortage::Unknown, places) => places,
             // A fraction can be very small, and has further to go.

@@ -2,7 +2,7 @@
 //!
 //! A host's *lag* is how late its timers are, on average. A *straggler* lags far more than the hosts that it works with,
 //! and says so in a *row*, which rides on packets that leave anyway. Where all hosts lag, nobody can spare another. If a
-//! straggler is far behind, the others pass its row on, so that all have it within a few round trips. Only a host itself makes its row, and a row soon lapses.
+//! straggler has a cutoff, the others pass its row on, so that all have it within a few round trips. Only a host itself makes its row, and a row soon lapses.
 //!
 //! | the row says | so |
 //! | --- | --- |
@@ -44,7 +44,7 @@ const LOAD_MAX: f32 = 0.7;
 /// A row counts for this long after it was made, and is told only in the first part of that.
 const LIFE: Duration = Duration::from_secs(1);
 const TELLING_TIME: Duration = Duration::from_millis(250);
-/// A peer is told this often at most: if some row is to be passed on, and otherwise.
+/// A peer is told this often at most: if some row is urgent, and otherwise.
 const SPREADING_INTERVAL: Duration = Duration::from_millis(20);
 const TELLING_INTERVAL: Duration = Duration::from_millis(200);
 const ROWS_PER_MESSAGE_MAX: usize = 32;
@@ -124,7 +124,7 @@ impl Stragglers {
                 stamp: now.0,
                 lag_us: self.lag.as_micros() as u32,
                 cutoff: self.cutoff.at.map(|it| it.0),
-                is_spread: (has_had_cutoff || self.lag >= FAR_BEHIND).then_some(true),
+                is_spread: has_had_cutoff.then_some(true),
                 age_us: None,
                 is_busy: is_busy.then_some(true),
             };
@@ -171,7 +171,7 @@ impl Stragglers {
             return None;
         }
         let made_at = self.keep(now, said, lags);
-        said.is_spread().then(|| made_at + lags.allowance(now, said.host))
+        is_urgent(&said).then(|| made_at + lags.allowance(now, said.host))
     }
 
     fn keep(&mut self, now: Time, said: LagRow, lags: &mut Lags) -> Time {
@@ -220,7 +220,7 @@ impl Stragglers {
         let is_told =
             |it: &Row| it.said.host == self.this_host || it.said.is_spread() && !self.lags;
         let rows = self.rows.values().filter(|it| now < it.made_at + TELLING_TIME && is_told(it));
-        let interval = match rows.clone().map(|it| it.said.is_spread()).max() {
+        let interval = match rows.clone().map(|it| is_urgent(&it.said)).max() {
             Some(true) => SPREADING_INTERVAL,
             Some(false) => TELLING_INTERVAL,
             None => return,
@@ -243,6 +243,11 @@ impl Stragglers {
             }
         }
     }
+}
+
+/// Whether its readers need it to be fresh.
+fn is_urgent(row: &LagRow) -> bool {
+    row.is_spread() || Duration::from_micros(row.lag_us.into()) >= FAR_BEHIND
 }
 
 impl Row {
