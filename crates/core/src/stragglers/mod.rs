@@ -21,7 +21,7 @@ mod tests;
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use amalgam_wire::{
-    HostId,
+    Bucket, HostId,
     peer::{Call, LagRow, LagRows, Message, Return},
 };
 use rustc_hash::FxHashMap;
@@ -47,6 +47,9 @@ const TELLING_TIME: Duration = Duration::from_millis(250);
 /// A peer is told this often at most: if some row is urgent, and otherwise.
 const SPREADING_INTERVAL: Duration = Duration::from_millis(20);
 const TELLING_INTERVAL: Duration = Duration::from_millis(200);
+/// In a wide fleet nearly every packet goes to a peer that is due. So many messages are enough to reach all in 50 ms.
+const PASSED_ON_PER_SECOND: f64 = 300.0;
+const PASSED_ON_AT_ONCE: f64 = 8.0;
 const ROWS_PER_MESSAGE_MAX: usize = 32;
 /// Whoever waits for a cutoff looks again within these times.
 const WAIT_MIN: Duration = Duration::from_millis(5);
@@ -64,6 +67,7 @@ pub(crate) struct Stragglers {
     rows: BTreeMap<HostId, Row>,
     /// When each peer was last told.
     told: FxHashMap<HostId, Time>,
+    budget: Bucket,
 }
 
 #[derive(Clone, Copy)]
@@ -86,7 +90,8 @@ pub(crate) enum Turn {
 impl Stragglers {
     pub fn new(this_host: HostId) -> Self {
         let (lag, lags, usual_lag, samples, cutoff, rows, told) = Default::default();
-        Self { this_host, lag, lags, usual_lag, samples, cutoff, rows, told }
+        let budget = Bucket::full(PASSED_ON_PER_SECOND, PASSED_ON_AT_ONCE);
+        Self { this_host, lag, lags, usual_lag, samples, cutoff, rows, told, budget }
     }
 
     /// A regular timer has fired this late.
@@ -234,7 +239,8 @@ impl Stragglers {
             let since = mem::replace(told_at, now);
             let news = rows.clone().filter(|it| it.heard_at > since && it.said.host != to);
             let rows = Vec::from_iter(news.take(ROWS_PER_MESSAGE_MAX).map(|it| it.as_of(now)));
-            if rows.is_empty() {
+            let has_own = rows.iter().any(|it| it.host == self.this_host);
+            if rows.is_empty() || !has_own && !self.budget.take(now) {
                 *told_at = since;
             } else {
                 // It changes no state, so it needs no marker of a backup's cut.
