@@ -1,5 +1,7 @@
 # When to search
 
+> Since then [the searches of hot keys wait for a grace](searching-less.md).
+
 Figures are from `amalgam sim-deadlock` (`flow`, `stress`, `cycles`, `jam`, `ring`), seed 1. [Finding cycles](deadlock-search.md) explains
 searches, sweeps and letters.
 
