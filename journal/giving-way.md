@@ -54,6 +54,9 @@ All of it is advice in fields that 0.4.0 ignores. Its SDKs' lines work as they d
 | **as chosen** | 0.73 | 93 | 411 | 99.9% |
 | and the refusals of old retries also make tries wary | 0.72 | 92 | 470 | 99.9% |
 | that, with `machines_are_never_rolled_back` | 0.31 | 34 | 235 | all |
+| **fourth group,** two rounds. The worst machine lost 48 to 58% | | | | |
+| as chosen | 0.89, 1.46 | 124, 241 | 847, 5,073 | 97.6, 88.5% |
+| and old refusals count, stuck after 200 ms, blockers' roots told after 64 | 0.95, 1.01 | 154, 199 | 5,353, 2,236 | 97.3, 97.1% |
 
 The first group's new builds had no rule on stuck holders, and neither group's had a pace for old retries. In their rows with one in 100, a retry also did not pass a link's pacing unless it had met a queue.
 In the third group that made no difference, so we left it out.
@@ -107,4 +110,4 @@ The goal was 0.3 aborted tries for each commit. The machines had 0.73, and 0.31 
 
 - **The keys are past their limit.** In the run with 0.73, 18% of the transactions could not commit while the load lasted, and each of those must be turned away once. With those that merely found a queue full, locks refused 0.42 for each transaction. Only shorter holds can lower that, and the p99 of the whole mix, which stays at over ten seconds.
 - **A wait in line still spends a try** after half of the timeout: 0.17 for each transaction during that load, and more as the backlog drained. Such a try never begins, keeps its place, and costs one local message. `transact` counts time and not tries, so its users see nothing of it. To wait longer would leave the retry less of its deadline.
-- **One machine that loses over half of its CPU** took the p99 on cool keys to between 2.7 and 11 s in four of those six runs. [That bug is open](bugs/swamped-host-sheds-cool-work-too.md).
+- **One machine that loses over half of its CPU** took the p99 on cool keys to between 2.7 and 11 s in four of those six runs, and to seconds in three of the fourth group's four. [That bug is open](bugs/swamped-host-sheds-cool-work-too.md).
