@@ -32,6 +32,26 @@ A third of all transactions need it. Cells are p99 in ms over six seeds: the med
 
 At 7% the host can keep up, and a cutoff only costs. At 4% it does about half of what it is asked, and only the cutoff helps. Patience alone then makes it worse for bystanders, since a takeover would free their locks.
 
+A later build had the others' savings too, and a target of 30 ms. Its host ran for 4.8% of the time:
+
+| | p99 | its bystanders' | depositions in all six runs |
+| --- | --- | --- | --- |
+| no rows | 10,981, 7,201 to 11,152 | 4,978 | 26 |
+| all but defer | 3,102, 814 to 5,135 | 955 | 1 |
+| all but the cutoff | 1,111, 596 to 1,623 | 489 | 1 |
+| all | 1,395, 899 to 3,477 | 581 | 3 |
+
+**So deferring gains most.** The build that was merged, with more savings still, then compared the cutoff's target and the time for which the queue must stand:
+
+| target and time, ms | 4.8% | its bystanders | 3.3% | its bystanders |
+| --- | --- | --- | --- | --- |
+| **30 and 300** | **861,** 547 to 1,755 | **368,** 202 to 786 | 9,273 | **2,095,** 1,931 to 6,930 |
+| 40 and 600 | 768, 635 to 2,809 | 310 | 9,163 | 3,241 |
+| 60 and 600 | 873, 505 to 2,268 | 363 | 9,542 | 3,043 |
+| no cutoff | 758, 665 to 2,609 | 287 | 10,635 | 4,879 |
+
+The goals at 4.8% were 1 s and 450 ms. The host was still deposed about once in a run, and was closed for up to 446 ms. The last two changes below came after these runs.
+
 ## On 56 machines
 Three cores and one host each, 8,400 a second for 10 s, cool keys. Each cell is one run: p99 in ms, and that of those who touch none of the three slowest hosts.
 The machines' own noise changed from minute to minute, and some lost half of their CPU without our help. So a difference under two times shows nothing.
@@ -44,6 +64,17 @@ The machines' own noise changed from minute to minute, and some lost half of the
 | those, defer and cutoff | 4,232 and 345 | 3,179 and 315 |
 | all but defer, and never any shedding | 1,227 and 469 | 176 and 133, in that calm minute |
 | all, and never any shedding | **384 and 298** | 194 and 167, likewise |
+
+One more round with two that lose 65%, on the build that was merged first:
+
+| | p99 | bystanders' | begins that were delayed |
+| --- | --- | --- | --- |
+| no rows | 5,328 | 959 | 4,871 |
+| all but defer | 3,407 | 592 | 5,858 |
+| all but herd | 2,049 | 512 | 2,465 |
+| and a straggler's window of 256, for 128 | **554** | **311** | none |
+
+The slowest were again a slow host's own owners, so the wider window was taken. A second round of the last two rows gave 625 and 479.
 
 ## In the simulator
 | `amalgam sim-load`; p99 in ms | all | bystanders |
@@ -65,6 +96,7 @@ In the first five rows a turn's messages left at its end, as a daemon's do. The 
   But where keys are hot, no shedding at all cost an eighth of the commits (8,842 for 10,121, in the case *swamped*). So the rule stays, with a higher bar.
 - **The queue is often not in the loop.** A machine whose owners had a p50 of 300 ms lagged by under 20 ms, and its shortest turns took 5 to 20. Its 30 services waited for cores, five at a time. Such a host does keep up, and gains from long turns. So the target is 30 ms, though bystanders would like 12.
 - **At first every host that lagged said so.** In a rush that swamps 96 hosts, the rows then cost 15% of the commits, and half of the cycles that had been broken in time. Now calls and returns carry the lag, only a host that is alone with it makes a row, and a host that lags passes none on. That rush now sends no row.
+- **Rows were cheap, we thought.** With ten starved hosts among 400 simulated ones, they were 13 messages for each transaction. Now only cutoffs are passed on, in at most 300 messages a second from each host, which is two for each transaction. That case was not run again.
 - **A host without transactions made no row,** which is just the state of one that is deposed and swamped.
 - **Those who waited for a cutoff pinged its host whenever its row was old,** once in each round trip. A story with no delay on its links never ended.
 
@@ -76,11 +108,11 @@ In the first five rows a turn's messages left at its end, as a daemon's do. The 
 ## What it costs
 - A host that dies while it lags strands its locks for up to 200 ms longer. A story holds that under 450 ms.
 - A deferred guardian is up to 2 MiB of log behind in each group, or must pull the ledger. Every commit is still on four disks. If two other replicas of such a group fail, decisions wait 200 ms, and until it has caught up.
-  Deferring only moves work, until the guardian pulls. Runs of 10 s end about then, so they show the best case.
+  Deferring only moves work, until the guardian pulls. These runs of 10 to 12 s ended before that, so they show the best case.
 - A cutoff costs each transaction that it holds back one try. Ages are read off their birth hosts' clocks, so one that is ahead waits longer.
 
 ## What stands in the way
-- **A slow machine's other processes.** On a machine that has about one core left, the daemon's loop gets a quarter to a half of that. The tunnel, the services and the disk's threads take the rest, and each of a transaction's 15 or so wake-ups there waits for a core.
-  Its own owners then have a p50 of 140 to 230 ms while it keeps up. So p99 is five times the bare pattern's, and the goal was three.
+- **A slow machine's other processes.** On a machine that has about one core left, the daemon's loop gets a quarter to a half of that. The tunnel, the services and the disk's threads take the rest, and each of a transaction's wake-ups there waits for a core.
+  Its own owners then have a p50 of 140 to 230 ms while it keeps up. So p99 is at best five times the bare pattern's, and the goal was three.
 - **Bystanders wait for those holders' locks.** Only a holder that yields would help them, and promise 3 forbids that.
 - **A host that is truly full** delays all who need it without bound. Nothing can go elsewhere.
