@@ -73,6 +73,7 @@ Two runs of `chaos` on real processes, with over 50 faults each, passed.
 ## What it costs
 - A handler without locks now aborts if its host is elected anew while it runs, as one with locks always has.
 - After a host's new term, each caller's first call may take one more round trip.
+- A handler's `confirm` asks each host that its call rests on. Those now include hosts above it that hold no locks, so it needs a link to them too.
 - In a wide fleet an aborted transaction may keep its locks for 2 s, where it kept them for 1.
 
 ## What still stands in the way
