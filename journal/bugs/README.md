@@ -74,9 +74,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A snapshot can take 9 s to begin, and pause writers meanwhile, while long transactions keep asking to commit](snapshot-waits-for-long-transactions.md) | open |
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
 |  | [A service with standbys opens only while the log of every listed host has a majority, even after a plain restart](standbys-lower-a-services-availability.md) | open |
-|  | [A busy host that is starved of CPU is deposed again and again, and its decisions and locks can take over 5 s](starved-host-is-deposed-again-and-again.md) | open |
 |  | [`status` passes a server whose process has frozen after it began to take calls](status-passes-a-frozen-server.md) | open |
 |  | [Wiping a survivor just after `fleet reopen` can stall the group](survivor-wiped-in-the-next-epoch.md) | open |
+|  | [Beside hot keys, a host that cannot keep up holds its own owners back for seconds, whichever keys they want](swamped-host-sheds-cool-work-too.md) | open |
 |  | [On a busy machine, a few tests have missed the 5 s or failed once, and nobody has traced why](tests-fail-on-a-busy-machine.md) | open |
 |  | [A group of five decides nothing while two of its hosts are down](three-of-five-replicas-wait.md) | open |
 |  | [A disk that suddenly has no more room can keep its host closed, if the log's ledgers are larger than its spares](trim-was-skipped-or-too-short.md) | open |
@@ -386,6 +386,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The gateway misses a hang-up that follows a blank line](hang-up-after-a-blank-line-is-missed.md) | fixed |
 |  | [After a Python checkpoint that lost its heir, `resolve` calls the next step committed](heir-keeps-a-committed-id.md) | fixed |
 |  | [After a rollback, a checkpoint's locks could go to a transaction that had already voted](heir-voted-before-it-had-the-locks.md) | fixed |
+|  | [An endless stream of events beside a dependency's transaction sends nothing, and never fails](held-event-stream-never-answers.md) | fixed |
 |  | [Flows that update different rows are vetoed if a trigger inserts into one table of history](history-trigger-vetoes-flows.md) | fixed |
 | H21 | [A cycle stood for good if its holders had no branch, and no link, where they were awaited](holder-without-a-branch-has-no-detour.md) | fixed |
 |  | [Past the limit of a few keys, every owner without tries to spare waited for seconds](holds-fed-the-thrashing.md) | fixed |
@@ -845,6 +846,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The proxy listened on any address, although it has no TLS](postgres-proxy-listens-anywhere.md) | fixed |
 |  | [Workers that took jobs with `FOR UPDATE SKIP LOCKED` deadlocked](postgres-queue-workers-deadlock.md) | fixed |
 |  | [Five rare kinds of read took no lock](postgres-rare-reads-take-no-lock.md) | fixed |
+|  | [A PostgreSQL name can still change its meaning for an open reader, by six rarer ways](postgres-rarer-changes-hide-a-name.md) | fixed |
 |  | [Through the PostgreSQL proxy, a request's read after its joined `COMMIT` kept no lock, so its owner could commit having seen half of a transfer](postgres-read-after-the-commit-keeps-no-lock.md) | fixed |
 |  | [A function that copied a table and then dropped it lost a committed row](postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](postgres-read-before-truncate.md) | fixed |
@@ -1234,6 +1236,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A start wrote zeros over intact frames when one read failed](start-zeroed-unread-frames.md) | fixed |
 |  | [One starved host kept the quick ones from sweeping, and cycles stood for over 3 s](starved-host-held-off-the-sweeps.md) | fixed |
 |  | [On a machine that was short of CPU, a slow service or long pauses held back all owners](starved-host-holds-back-its-owners.md) | fixed |
+|  | [A busy host that is starved of CPU was deposed again and again, and its decisions and locks could take over 5 s](starved-host-is-deposed-again-and-again.md) | fixed |
 | H4 | [A host that waited on 100 others, or knew 100 to be down, never pinged the rest](starved-pings.md) | fixed |
 | H16 | [Old retries starved at a key that was merely busy](starved-retries.md) | fixed |
 | H9 | [A sweep that was short of processor time went on choosing victims for as long as that took](starved-sweep-had-no-time-limit.md) | fixed |
