@@ -34,7 +34,7 @@ We had blamed stack walks. The profile showed none on the plain path, and no sin
 - A commit set a timer even with no call outstanding.
 - Work without helpers ran all the checks for those.
 
-That left 599 and 199 calls. We did not time the three apart.
+That left 599 and 199 calls. We did not time the three apart, and three smaller shortcuts came after those counts and the table below.
 
 | 64 tasks of one owner add to a Python store; µs of CPU for each, in three alternating runs on three busy cores | 0.4.0 | before | now |
 | --- | --- | --- | --- |

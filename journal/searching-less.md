@@ -34,7 +34,7 @@ Without any quick search the mix jams all the same. The detector's messages were
 A lock that outlasts the grace and then moves on adds 1 ms to it, and each 100 ms takes one away. A cycle that is found ends it, and 80 ms is the most (`grace.rs`).
 So a host with few waits searches at once, as before, and so does one with many deadlocks.
 
-`amalgam sim-load --hosts 24 --services 30 --rate 3600 --seconds 6 --round-trip-ms 2.3 --tail-ms 4 --cpu-us 35 --linked`, seed 1:
+`amalgam sim-load --hosts 24 --services 30 --rate 3600 --seconds 6 --round-trip-ms 2.3 --tail-ms 4 --cpu-us 35 --linked --retries 100 --drain 3`, seed 1:
 
 | | messages a commit | refusals | p50 | p99 of cool keys | never committed |
 | --- | --- | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ So a host with few waits searches at once, as before, and so does one with many 
 
 The last row shows that late reports gain by making fewer blockers, and not by sparing the detector. Reports also set those marks, so their time stays as it is.
 
-All rows on real machines but the two of "before" also had the first form of the next section's change.
+On real machines, all rows but the two of "before" also had the first form of the next section's change. The grace alone has not run there.
 
 ## Outlasting a stall: built, and not landed
 One answer that takes over 25 ms ends its search, and no search asks that host for the next 400 ms. So a brief stall leaves every cycle through that host to a sweep.
