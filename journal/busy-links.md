@@ -91,6 +91,26 @@ With the rule as it was kept:
 
 The last row is inconclusive: its runs vary twofold either way, and pacing did not lower its segments.
 
+With cores to spare, neither change shows. These are before both, and after:
+
+| | before | after |
+| --- | --- | --- |
+| 8 hosts at 200 | 5, 11 / 5, 12 / 6, 12 | 5, 11 / 6, 11 / 6, 13 |
+| one hot key at 400, on 4 hosts | 4, 24 / 4, 31 / 6, 25 | 5, 25 / 6, 42 / 5, 23 |
+| chains of 8 calls, at 1,500 | 11, 20 / 11, 19 / 11, 20 | 11, 20 / 11, 19 / 12, 21 |
+| 3 hosts at 5,000 | 7, 14 / 7, 15 / 8, 17 | 7, 14 / 7, 15 / 8, 16 |
+| 32 KiB in each update | 40, 183 / 27, 88 / 41, 161 | 48, 298 / 26, 73 / 66, 219 |
+
+**But a lightly loaded fleet on a slower network paid.** A loop that mostly sleeps waits for 6 to 8% of its time even among idle cores, presumably for them to wake, and so now and then crosses the threshold. The guard counts the wait only while the loop is busy for 40% of its time.
+
+| 8 hosts, `--round-trip-ms 2,5`, cool keys | no pacing | pacing | with the guard |
+| --- | --- | --- | --- |
+| at 200 | 18.6, 32 / 18.0, 32 / 19.1, 33 | 19.4, 34 / 18.6, 34 / 20.0, 35 | 18.8, 34 / 18.7, 33 / 18.8, 31 |
+| at 500 | 18.8, 33 / 17.7, 31 / 18.5, 32 | 21.5, 37 / 20.6, 37 / 19.1, 36 | 19.2, 33 / 18.4, 32 / 18.6, 32 |
+| at 200, on 3 cores | 17.0, 30 / 17.9, 32 / 18.0, 31 | 17.6, 34 / 20.8, 39 / 18.3, 33 | 16.8, 31 / 17.4, 31 / 17.4, 30 |
+
+The guard is not built yet.
+
 **The gauge stays.** We wanted to replace it, but it alone sees a full network, on which no loop waits. It also supplies the round trip. And it was already pacing the slowest hosts: the new rule mostly reaches the usual ones.
 
 ## Acknowledgements
