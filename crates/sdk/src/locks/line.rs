@@ -13,11 +13,14 @@
 //! So there a line *gives way*: it invites one each time that the lock falls free, and leaves the queue to fresh work.
 //!
 //! A line that lasts says so to all who are in it, so that no retry has to begin only to learn that it must wait on.
+//! Nobody tells a line that an owner has given up. So it is silent while most of its invitations are in vain, and those
+//! behind such owners then ask again by themselves.
 //!
 //! Readers share a turn, so they are invited together. A key then serves more, the further behind it is.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -37,6 +40,10 @@ const BACKLOG_ONE_IN_JAM: usize = 100;
 const INVITED_IN_A_ROW_MAX: usize = 4;
 /// All who are in line are told so this often. Their birth hosts wait a little longer for that.
 const REMIND_EVERY: Duration = Duration::from_secs(2);
+/// A try is told for so long. By then `transact` has stopped waiting in lines, and any other owner asks again.
+const REMIND_FOR: Duration = Duration::from_micros(OVERDUE_US);
+/// One request names at most so many invited tries, and as many others. A daemon refuses one of four times that size.
+const NAMED_MAX: usize = 4096;
 /// Nobody who must wait passes one who is this much older. It is half of the time for which `transact` keeps trying.
 const OVERDUE_US: u64 = 15_000_000;
 /// An invited retry is expected for this long. Its owner may have given up, or it may not want this key again.
@@ -65,6 +72,8 @@ pub(super) struct Lines {
     lapses: VecDeque<(Duration, Bytes)>,
     /// When all were last told that they are in line, or the first of them joined.
     reminded_at: Duration,
+    /// What has yet to be sent.
+    untold: VecDeque<Invite>,
 }
 
 #[derive(Debug, Default)]
@@ -73,8 +82,8 @@ struct Line {
     since: Duration,
     /// When it formed, or when one of its own was last let in.
     moved_at: Duration,
-    /// With the try that was turned away.
-    waiting: BTreeMap<Who, TxnId>,
+    /// With the try that was turned away, and when.
+    waiting: BTreeMap<Who, (TxnId, Duration)>,
     /// Those of them that want to read.
     readers: BTreeSet<Who>,
     /// Those that are no backlog yet, and until when. Some may have left.
@@ -90,6 +99,9 @@ struct Line {
     is_wary: bool,
     /// So many more invitations give way to fresh work. Each wary newcomer renews them, and any other ends them.
     to_give_way: usize,
+    /// Since the last reminder was due: how many it has invited, and how many invited tries have come.
+    invitations: usize,
+    guests: usize,
 }
 
 /// How full a lock's queue is.
@@ -142,6 +154,7 @@ impl Lines {
             && let Some(line) = self.lines.get_mut(key)
         {
             line.note_request(marks);
+            line.guests += usize::from(marks.contains(Marks::INVITED));
         }
     }
 
@@ -159,7 +172,7 @@ impl Lines {
         line.invited.retain(|it| it.1 != who);
         line.ahead = line.ahead.saturating_sub(rank.marks.contains(Marks::INVITED).into());
         self.places += usize::from(line.remove(who).is_none());
-        line.waiting.insert(who, txn);
+        line.waiting.insert(who, (txn, now));
         line.note_request(rank.marks);
         line.is_wary = rank.marks.contains(Marks::WARY);
         line.readers.extend((mode == Mode::Shared).then_some(who));
@@ -199,7 +212,7 @@ impl Lines {
             self.changed.push(key);
         }
         let (mut invited, mut all_give_way) = (Vec::new(), true);
-        for key in std::mem::take(&mut self.changed) {
+        for key in mem::take(&mut self.changed) {
             let Some(line) = self.lines.get_mut(&key) else { continue };
             let (mut queue, before) = (queue_at(&key), invited.len());
             queue.is_stuck &= queue.turns != Some(0) || now < line.moved_at + STANDSTILL_MAX;
@@ -215,17 +228,22 @@ impl Lines {
             }
             if invited.len() > before {
                 all_give_way &= gives_way;
+                line.invitations += invited.len() - before;
                 self.lapses.push_back((now + LAPSE, key));
             } else if line.waiting.is_empty() && line.invited.is_empty() {
                 self.lines.remove(&key);
             }
         }
         self.places -= invited.len();
-        let has_word = !invited.is_empty() || !kept.is_empty();
-        has_word.then(|| Invite { txns: invited, kept, gives_way: all_give_way.then_some(true) })
+        let (mut invited, mut kept) = (invited.chunks(NAMED_MAX), kept.chunks(NAMED_MAX));
+        for _ in 0..invited.len().max(kept.len()) {
+            let [txns, kept] = [invited.next(), kept.next()].map(|it| it.unwrap_or(&[]).to_vec());
+            self.untold.push_back(Invite { txns, kept, gives_way: all_give_way.then_some(true) });
+        }
+        self.untold.pop_front()
     }
 
-    /// All the tries that are in line, if it is time to tell them so.
+    /// The tries that should wait on in line, if it is time to tell them so.
     fn remind(&mut self, now: Duration) -> Vec<TxnId> {
         if self.remind_at().is_none_or(|at| now < at) {
             return Vec::new();
@@ -235,8 +253,7 @@ impl Lines {
         self.changed.extend(self.lines.keys().cloned());
         self.changed.sort_unstable();
         self.changed.dedup();
-        let mut txns =
-            Vec::from_iter(self.lines.values().flat_map(|it| it.waiting.values().copied()));
+        let mut txns = Vec::from_iter(self.lines.values_mut().flat_map(|it| it.remind(now)));
         txns.sort_unstable();
         txns
     }
@@ -251,6 +268,13 @@ impl Lines {
 }
 
 impl Line {
+    /// Nobody, if those ahead have mostly given up: the lock would stand idle until each had been invited.
+    fn remind(&mut self, now: Duration) -> impl Iterator<Item = TxnId> {
+        let is_heeded = 2 * mem::take(&mut self.guests) >= mem::take(&mut self.invitations);
+        let places = self.waiting.values().take_while(move |_| is_heeded);
+        places.filter(move |it| now < it.1 + REMIND_FOR).map(|it| it.0)
+    }
+
     fn note_request(&mut self, marks: Marks) {
         if marks & (Marks::CAN_YIELD | Marks::INVITED) == Marks::CAN_YIELD {
             self.to_give_way = if marks.contains(Marks::WARY) { INVITED_IN_A_ROW_MAX } else { 0 };
@@ -265,7 +289,7 @@ impl Line {
 
     fn remove(&mut self, who: Who) -> Option<TxnId> {
         self.readers.remove(&who);
-        self.waiting.remove(&who)
+        self.waiting.remove(&who).map(|it| it.0)
     }
 
     /// Its companions take no room in the queue, so nothing is kept of them.
@@ -276,7 +300,7 @@ impl Line {
         self.invited.push_back((now + LAPSE, who));
         invited.extend(self.remove(who));
         let readers = std::iter::from_fn(|| self.readers.pop_first()).take(companions);
-        invited.extend(readers.filter_map(|it| self.waiting.remove(&it)));
+        invited.extend(readers.filter_map(|it| self.waiting.remove(&it)).map(|it| it.0));
     }
 
     /// Whose turn it is, if the queue has room.

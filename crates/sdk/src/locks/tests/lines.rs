@@ -2,6 +2,9 @@
 
 use std::collections::VecDeque;
 
+use amalgam_wire::{frame::Framed, local::Request};
+use bytes::BytesMut;
+
 use super::*;
 
 /// A key that serves one in each turn of 10 ms. A transaction's number is its age: a thousand for each turn before it first asked.
@@ -345,4 +348,43 @@ fn a_wary_try_is_invited_in_the_end_although_nothing_happens_at_its_lock() {
             other => panic!("{other:?}"),
         });
     assert_eq!(invited, [vec![], vec![txn(2)]]);
+}
+
+/// The tries that the table says are still in line. Each request must be one that a daemon can read.
+fn kept_at(key: &mut Counter, now: Duration) -> Vec<TxnId> {
+    let mut kept = Vec::new();
+    while let Some(request) = key.table.poll_detector(now) {
+        let mut frame = BytesMut::new();
+        Request::from(request.clone()).write(&mut frame).unwrap();
+        Request::read(&mut frame).unwrap();
+        if let Some(to_detector::Kind::Invite(invite)) = request.kind {
+            kept.extend(invite.kept);
+        }
+    }
+    kept
+}
+
+#[test]
+fn the_longest_line_is_told_in_requests_that_a_daemon_takes() {
+    let mut key = Counter::default();
+    (1..=1 << 16).for_each(|who| key.ask(who, FRESH));
+    assert_eq!(kept_at(&mut key, ms(2000)).len(), key.refusals);
+}
+
+#[test]
+fn a_line_keeps_nobody_waiting_behind_owners_that_have_given_up() {
+    for (gone_before, is_told) in [(0, true), (u64::MAX, false)] {
+        let mut key = Counter { gone_before, ..Counter::default() };
+        key.play(1, |_| 900);
+        key.play(199, |_| 0);
+        assert!(key.table.wake_at().is_some());
+        assert_eq!(kept_at(&mut key, ms(2010)).contains(&txn(1899)), is_told);
+    }
+}
+
+#[test]
+fn a_try_that_never_asks_again_is_not_told_for_ever() {
+    let mut key = Counter::default();
+    key.play(1, |_| 5);
+    assert_eq!([15_000, 17_000].map(|at| kept_at(&mut key, ms(at)).len()), [2, 0]);
 }
