@@ -109,7 +109,7 @@ With cores to spare, neither change shows. These are before both, and after:
 | at 500 | 18.8, 33 / 17.7, 31 / 18.5, 32 | 21.5, 37 / 20.6, 37 / 19.1, 36 | 19.2, 33 / 18.4, 32 / 18.6, 32 |
 | at 200, on 3 cores | 17.0, 30 / 17.9, 32 / 18.0, 31 | 17.6, 34 / 20.8, 39 / 18.3, 33 | 16.8, 31 / 17.4, 31 / 17.4, 30 |
 
-The guard is not built yet.
+The guard was kept. It came after the trials on 56 machines, whose usual loop was busy for over 60%.
 
 **The gauge stays.** We wanted to replace it, but it alone sees a full network, on which no loop waits. It also supplies the round trip. And it was already pacing the slowest hosts: the new rule mostly reaches the usual ones.
 

@@ -344,7 +344,7 @@ impl Host {
 
     /// Says for how long the driver's loop has waited for a core since the last such call, which is due as often.
     pub fn note_wait_for_core(&mut self, now: Time, waited: Duration) {
-        self.cx.peers.pacing.note_wait_for_core(now, waited);
+        self.cx.peers.pacing.note_wait_for_core(now, waited, self.cx.strain.load);
     }
 
     /// Says which new work the host takes from now on.

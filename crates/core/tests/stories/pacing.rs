@@ -49,6 +49,8 @@ fn starve(stage: &mut Stage, host: HostId, share: f32) {
     stage.pass_ms(3000);
     let now = stage.now;
     stage.host(host).note_wait_for_core(Time(now.0 - 3_000_000), Duration::ZERO);
+    stage.host(host).note_busy(Time(now.0 - 3_000_000), Duration::ZERO);
+    stage.host(host).note_busy(now, Duration::from_secs(2));
     stage.host(host).note_wait_for_core(now, Duration::from_secs(3).mul_f32(share));
 }
 

@@ -76,8 +76,8 @@ impl Link {
 
 impl Pacing {
     /// See [`crate::Host::note_wait_for_core`].
-    pub fn note_wait_for_core(&mut self, now: Time, waited: Duration) {
-        self.shortage.note_wait(now, waited);
+    pub fn note_wait_for_core(&mut self, now: Time, waited: Duration, load: f32) {
+        self.shortage.note_wait(now, waited, load);
     }
 
     /// Reads the times that a peer's message carries, and its request.

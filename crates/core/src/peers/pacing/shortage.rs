@@ -10,6 +10,8 @@ use crate::Time;
 
 /// The share is an average over about this long.
 const MEMORY: Duration = Duration::from_millis(300);
+/// A loop that is busy for less of its time waits even among idle cores, and has few packets to share.
+const LOAD_MIN: f32 = 0.4;
 /// A loop that waits for a twelfth of its time asks for 1 ms, and one that waits for a third asks for the most.
 const MILLISECONDS_PER_SHARE: f32 = 12.0;
 /// A longer interval would take hot keys past their limit.
@@ -26,7 +28,8 @@ pub(super) struct Shortage {
 
 impl Shortage {
     /// See [`crate::Host::note_wait_for_core`].
-    pub fn note_wait(&mut self, now: Time, waited: Duration) {
+    pub fn note_wait(&mut self, now: Time, waited: Duration, load: f32) {
+        let waited = if load < LOAD_MIN { Duration::ZERO } else { waited };
         let span = now.since(mem::replace(&mut self.noted_at, now));
         let weigh = |time: Duration| time.div_duration_f32(MEMORY + span);
         self.share = self.share * weigh(MEMORY) + weigh(waited.min(span));
@@ -62,6 +65,15 @@ impl Request {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_loop_that_mostly_sleeps_is_not_short_of_cores() {
+        for (load, interval_ms) in [(0.3, 0), (0.6, 2)] {
+            let mut shortage = Shortage::default();
+            shortage.note_wait(Time(10_000_000), Duration::from_secs(2), load);
+            assert_eq!(shortage.interval_ms(), interval_ms);
+        }
+    }
 
     #[test]
     fn a_peers_request_is_bounded_and_lapses() {
