@@ -50,7 +50,16 @@ A later build had the others' savings too, and a target of 30 ms. Its host ran f
 | 60 and 600 | 873, 505 to 2,268 | 363 | 9,542 | 3,043 |
 | no cutoff | 758, 665 to 2,609 | 287 | 10,635 | 4,879 |
 
-The goals at 4.8% were 1 s and 450 ms. The host was still deposed about once in a run, and was closed for up to 446 ms. The last two changes below came after these runs.
+The goals at 4.8% were 1 s and 450 ms. The host was still deposed about once in a run, and was closed for up to 446 ms.
+
+The final build, at 4.8%, on a noisier machine:
+
+| | p99 | its bystanders' |
+| --- | --- | --- |
+| 12 s | 874, 627 to 1,686 | 353, 213 to 710 |
+| 30 s | 1,448, 756 to 7,560 | 661, 299 to 2,896 |
+
+**So it meets the goals for 12 s, and misses them for 30.** The worst run of each met the most noise. A deferred guardian must catch up in the end, which may be why the longer runs are worse. We did not trace that.
 
 ## On 56 machines
 Three cores and one host each, 8,400 a second for 10 s, cool keys. Each cell is one run: p99 in ms, and that of those who touch none of the three slowest hosts.
@@ -108,7 +117,7 @@ In the first five rows a turn's messages left at its end, as a daemon's do. The 
 ## What it costs
 - A host that dies while it lags strands its locks for up to 200 ms longer. A story holds that under 450 ms.
 - A deferred guardian is up to 2 MiB of log behind in each group, or must pull the ledger. Every commit is still on four disks. If two other replicas of such a group fail, decisions wait 200 ms, and until it has caught up.
-  Deferring only moves work, until the guardian pulls. These runs of 10 to 12 s ended before that, so they show the best case.
+  Deferring only moves work, until the guardian pulls. Runs of 10 to 12 s end before that, so they show the best case.
 - A cutoff costs each transaction that it holds back one try. Ages are read off their birth hosts' clocks, so one that is ahead waits longer.
 
 ## What stands in the way
