@@ -1,6 +1,6 @@
 # Searching less
 
-**The detector now sends a third of the messages under the standard mix, but it was not what jams that mix.** [When to search](when-to-search.md) has the rules that came before.
+**A grace before searches saved two thirds of the detector's messages, but those were not what jams the standard mix. It was [taken out again](#why-the-grace-was-taken-out).** [When to search](when-to-search.md) has the rules that came before.
 
 ## The problem
 On 56 machines the standard mix cost 3 to 7 detector messages for each commit, against 0.1 with cool keys. In the timed seconds of one run, 58,910 searches found 37 cycles.
@@ -80,7 +80,19 @@ These are of the grace together with the patch's second form.
 - *The searches feed the jam.* See the second row of the first table.
 - *The grace prolongs a hot key's backlog.* The test of a slow spell failed with it. But that scenario missed its limit in 7 of 20 seeds without the grace, and in 5 with it. Since lines give way to fresh work, it does so in none of 14, either way.
 
-## What is left
+## Why the grace was taken out
+With it, `past_the_limit_of_its_keys_a_fleet_refuses_early` failed: with seed 5 and two retries, 89% of the owners were answered in a second, and the test asks for 90.
+The grace had shown no gain in commits or p99 on real machines, so we undid it. It is kept as [a patch](searching-less-grace.patch), and the patch for stalls applies on top of that.
+
+| 32 seeds of that test, with two retries | owners not answered in a second |
+| --- | --- |
+| with the grace | 10.7% and 8.6% in two seeds, and none in the others |
+| without | 0.2% in one seed |
+
+Those owners had all waited to begin. The keys of that test are at their limit, so their hosts [pace them](pacing-owners.md), and give that up after 4 s. In the two seeds this came during the measured seconds, and waits had by then grown to about a second.
+A cycle that stands for longer also stops its hot keys for longer, which may tip them over. But two seeds in 32 do not prove that. The pacing may do the same without the grace, under a slightly higher load.
+
+## What was left with the grace
 - A cycle among hot keys stands for up to 80 ms longer. The mix on 56 machines has one to four a second.
 - While only retries ran, the grace saved nothing. Our reading is that it counts locks and not messages, and that ten long queues a second still cost hundreds of those. The machines are mostly idle then.
 - Where round trips take 20 ms, a ring of eight needs over 250 ms for its 16 questions alone.

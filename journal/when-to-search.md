@@ -1,6 +1,6 @@
 # When to search
 
-> Since then [the searches of hot keys wait for a grace](searching-less.md).
+> [A grace before the searches of hot keys](searching-less.md) was tried later, and taken out again.
 
 Figures are from `amalgam sim-deadlock` (`flow`, `stress`, `cycles`, `jam`, `ring`), seed 1. [Finding cycles](deadlock-search.md) explains
 searches, sweeps and letters.

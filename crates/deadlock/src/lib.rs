@@ -18,7 +18,6 @@ mod components;
 mod confirmation;
 mod confirmations;
 mod cycles;
-mod grace;
 mod graph;
 mod knot;
 mod outline;
@@ -298,7 +297,6 @@ impl Detector {
         let applied =
             self.queues
                 .apply(now, self.reporter(session), server, report, age_of, |txn| txns.user(txn));
-        applied.stood.into_iter().for_each(|stood| self.searches.handle_move(now, stood));
         for claim in applied.moved {
             self.searches.handle_claim(now, claim);
             self.sweeps.handle_claim(now, &self.post);

@@ -51,11 +51,6 @@ impl Searches {
         self.suspects.add(now, claim);
     }
 
-    /// A lock has moved on, after it had stood for so long.
-    pub fn handle_move(&mut self, now: Time, stood: Duration) {
-        self.suspects.grace.note_move(now, stood);
-    }
-
     pub fn handle_time(
         &mut self,
         now: Time,
@@ -135,9 +130,6 @@ impl Searches {
         if running.search.is_worth_repeating() {
             self.suspects.repeat(now, running.start, post.round_trip);
         }
-        if let Some(knot) = running.search.knot() {
-            self.suspects.grace.note_cycle();
-            self.knots.push(knot);
-        }
+        self.knots.extend(running.search.knot());
     }
 }

@@ -4,7 +4,6 @@
 //! different in two ways. Somewhere in it an older transaction waits for a younger one, so such a wait
 //! is searched at once, and again while it lasts. And its locks stop, so any other claim is searched
 //! only if its lock has not changed hands for longer than a transaction should need.
-//! Where locks often stand and then move on, both kinds first wait for the [grace](super::grace).
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -15,7 +14,6 @@ use amalgam_wire::{
 
 use super::{
     Transactions,
-    grace::Grace,
     patience::RoundTrip,
     queues::{ClaimId, Queues},
 };
@@ -50,7 +48,6 @@ pub(super) struct Start {
 #[derive(Default)]
 pub(super) struct Suspects {
     planned: BTreeSet<(Time, Suspect)>,
-    pub grace: Grace,
 }
 
 impl Suspects {
@@ -62,8 +59,7 @@ impl Suspects {
 
     /// Has it searched again a little later, if it still stands then.
     pub fn repeat(&mut self, now: Time, suspect: Suspect, round_trip: RoundTrip) {
-        let first_pause = FIRST_PAUSE_MIN.max(round_trip.usual() * 2).max(self.grace.at(now) / 2);
-        let pause = first_pause * (1 << suspect.searches);
+        let pause = FIRST_PAUSE_MIN.max(round_trip.usual() * 2) * (1 << suspect.searches);
         if suspect.searches < REPEATS_MAX && pause <= PAUSE_MAX {
             self.planned
                 .insert((now + pause, Suspect { searches: suspect.searches + 1, ..suspect }));
@@ -82,16 +78,11 @@ impl Suspects {
             self.planned.first().filter(|(due, _)| *due <= now)?;
             *looks_left = looks_left.checked_sub(1)?;
             let (_, suspect) = self.planned.pop_first()?;
-            let Some(still_since) = queues.still_since(suspect.claim) else { continue };
-            let grace_ends = still_since + self.grace.at(now);
-            if now < grace_ends {
-                self.planned.insert((grace_ends, suspect));
-                continue;
-            }
             let Some(start) = Start::at(suspect.claim, queues, txns) else { continue };
             let stops_at = suspect.reported + round_trip.usual() * STOP_ROUND_TRIPS;
             // A new holder is a suspect itself, and a search from it covers all who wait behind.
-            let has_moved = start.wait.is_some() && suspect.reported < still_since;
+            let has_moved =
+                start.wait.is_some() && queues.has_moved(suspect.claim, suspect.reported);
             if start.waits_for_younger || (!has_moved && stops_at <= now) {
                 return Some((suspect, start));
             } else if !has_moved {

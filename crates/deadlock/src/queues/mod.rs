@@ -63,8 +63,6 @@ pub(super) struct Queues {
 pub(super) struct Applied {
     /// The claims that have begun to wait, or that have waited and now hold.
     pub moved: Vec<ClaimId>,
-    /// How long each lock had stood still that has now changed hands, or lost its last waiter.
-    pub stood: Vec<Duration>,
     /// Those with a wait for which there is no room. It could hide a cycle, so it must not go on.
     /// Each is given with the reporter of that wait.
     pub turned_away: Vec<(TxnId, u64)>,
@@ -105,7 +103,6 @@ impl Queues {
         for change in changes {
             let id = QueueId { host: self.host, reporter, table, queue: change.queue };
             self.note_ends(now, id, change.kind.as_ref());
-            let stood = self.moved_at(id).map(|it| now.since(it)).filter(|it| !it.is_zero());
             match change.kind {
                 Some(Kind::Open(open)) => self.open(now, id, server, open),
                 Some(Kind::Put(mut claim)) => {
@@ -127,7 +124,6 @@ impl Queues {
                 Some(Kind::Close(_)) => self.close(id),
                 None => {}
             }
-            applied.stood.extend(stood.filter(|_| self.moved_at(id).is_none_or(|it| it == now)));
         }
         applied
     }
@@ -205,13 +201,9 @@ impl Queues {
         self.copies.values().flat_map(|copy| copy.claims.range(..FRONT)).map(|(_, claim)| claim.txn)
     }
 
-    /// Since when the lock of a claim has not gone to a waiter. None if the claim has gone.
-    pub fn still_since(&self, claim: ClaimId) -> Option<Time> {
-        self.claim(claim).and(self.moved_at(claim.queue))
-    }
-
-    fn moved_at(&self, id: QueueId) -> Option<Time> {
-        self.copies.get(&id).map(|copy| copy.moved)
+    /// Whether the lock of a claim has gone to a waiter since then.
+    pub fn has_moved(&self, claim: ClaimId, since: Time) -> bool {
+        self.copies.get(&claim.queue).is_some_and(|copy| copy.moved > since)
     }
 
     /// Says where the sighted transaction waits here.

@@ -1,7 +1,6 @@
 //! What one host's detector spends on reports and questions, whatever their number and their ids.
 
 mod knots;
-mod searches;
 
 use std::{
     cell::Cell,
