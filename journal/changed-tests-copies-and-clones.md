@@ -18,3 +18,8 @@ No assertion about data, limit or seed was eased.
 | `three_logs_whose_files_were_restored_do_not_open_without_the_commit` | It was expected to fail. It now demands the wait, also after a restart | [The bug](bugs/restored-files-go-unnoticed.md) is fixed |
 | `a_cluster_that_is_restored_to_before_its_first_start_repeats_no_id` | It was expected to fail, and compared two new clusters. It now restores one | [Two clusters may share ids](bugs/first-run-repeats-ids.md), and one must not repeat its own |
 | `a_host_that_has_just_started_believes_a_mere_majority_only_after_a_second` | It calls `want_all` where it passed a flag | The interface changed |
+
+## The second reader's verdict
+All stand. Each test that was reversed had asserted a bug, and the two about restored files and first ids are stricter than before. The three tests on real processes that now give the word on rollbacks run without proofs, and none of them is about proofs.
+
+One claim had no test with a daemon, and was false: [a restore with `rsync` went unnoticed](bugs/rsync-restore-goes-unnoticed.md). It has one now.

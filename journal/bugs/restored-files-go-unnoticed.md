@@ -20,6 +20,12 @@ A group in which no original is left opens as before. That is [the manual's way]
 ## What it costs
 Whoever moves the logs of a majority of a group at once, but not all of them, must vouch once. So must whoever runs `chown -R` on those logs and then reboots them together. A start looks at the times of each segment. The main path is unchanged.
 
+An independent check found two more such waits on real processes:
+- **`chmod -R` or `chown -R` under running daemons counts as a copy until each one's next start,** however late that is. If only a few of them restart before a power loss, the cluster then stays closed, with four replicas or six.
+- **A whole cluster that is restored from the middle of its upgrade waits,** since the log of a host that still ran 0.4.0 counts as an original.
+
+Both stay. A start cannot tell the first from files that were written over, or the second from a laggard beside three old logs.
+
 ## What is not noticed
 An image or a snapshot of the file system, a copy from before this release first started, and segments that are written over in place while `log/cluster` is left alone. Those remain [the bound](three-bad-disks-across-reboots.md).
 

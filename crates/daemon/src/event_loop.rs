@@ -151,6 +151,8 @@ impl Daemon {
         let first_authority = certificate::read(&config.tls.authority)?;
         let name = certificate::fingerprint(&first_authority);
         disk::name::check(&config.log, &mut storage, name, config.cluster.is_young())?;
+        let identity =
+            disk::identity::examine(&config.log).context("cannot check the log's files")?;
         let clock = Clock::new(&turn.poller)?;
         let mut core = config.settings.core_config(name, config.host, config.cluster.placement());
         core.machine = Machine::number(&config)?;
@@ -162,7 +164,7 @@ impl Daemon {
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
         disk::name::note_start(&config.log, &mut storage, name)?;
         host.allow_callers(config.access.callers());
-        let machine = Machine::recall(&config, &mut host)?;
+        let machine = Machine::recall(&config, identity, &mut host)?;
         let links = Links::listen(&config, dial_time, tap, &turn.poller)?;
         let sessions = Sessions::listen(&config, transactions_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;

@@ -80,7 +80,7 @@ impl Machine {
     }
 
     /// Tells a host that has just recovered what the machine knows.
-    pub fn recall(config: &HostConfig, host: &mut Host) -> Result<Self> {
+    pub fn recall(config: &HostConfig, identity: Identity, host: &mut Host) -> Result<Self> {
         let path = marker_path(&config.tls.authority, config.host, &config.log)?;
         let (file, name) = (config.cluster_file.with_file_name("machine"), name_of(&path));
         let generation = Generation::read(config.vmclock.as_ref())?;
@@ -100,7 +100,6 @@ impl Machine {
         if !found.starts_with(NEVER_STARTED) {
             host.note_possible_earlier_run();
         }
-        let identity = identity::read(&config.log).context("cannot look at the log's files")?;
         match identity {
             Identity::Unnoted => note_identity(&config.log),
             Identity::Original => {}

@@ -1,9 +1,11 @@
 //! What a start knows of its disk and its forerunner, and what it waits for if that is too little.
 
 use std::{
+    collections::BTreeMap,
     fs,
+    path::PathBuf,
     process::{Command, Stdio},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use amalgam_lab::{
@@ -117,6 +119,54 @@ fn three_logs_whose_files_were_restored_do_not_open_without_the_commit() {
     (0..4).for_each(|host| wait_until_it_says(&cluster, host, "it waits for an operator"));
     // A start that has not passed the gate does not make its files the originals.
     cluster.heal(cluster.apply(Fault::Kill, &[0, 1, 2]).unwrap()).unwrap();
+    (0..4).for_each(|host| wait_until_it_says(&cluster, host, "it waits for an operator"));
+    assert!(cluster.try_deposit(0, &[0]).is_err());
+}
+
+/// The segments of a stopped host, each with its time of modification.
+fn segments(cluster: &Fixture, host: HostId) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
+    let paths = fs::read_dir(cluster.layout().log(host)).unwrap().map(|it| it.unwrap().path());
+    let read = |it: PathBuf| {
+        let file = (fs::metadata(&it).unwrap().modified().unwrap(), fs::read(&it).unwrap());
+        (it, file)
+    };
+    paths.filter(|it| it.extension().is_some_and(|it| it == "segment")).map(read).collect()
+}
+
+/// As `rsync -a --delete` does it. A start then writes to those very segments.
+#[test]
+fn three_logs_of_which_only_the_changed_segments_were_restored_do_not_open_without_the_commit() {
+    let (cluster, restored) = (Fixture::plain(4), [0, 1, 2]);
+    // Not every file system says when a file was made.
+    if fs::metadata(cluster.layout().log(0)).unwrap().created().is_err() {
+        return;
+    }
+    wait_until_caught_up(&cluster);
+    let laggard = cluster.apply(Fault::Kill, &[3]).unwrap();
+    let off = cluster.apply(Fault::Kill, &restored).unwrap();
+    let backups = restored.map(|host| segments(&cluster, host));
+    cluster.heal(off).unwrap();
+    assert_eq!(cluster.balance(0), 0);
+    cluster.deposit(0, &[0]);
+
+    let off = cluster.apply(Fault::Kill, &restored).unwrap();
+    for (host, backup) in restored.into_iter().zip(backups) {
+        let (now, draft) = (segments(&cluster, host), cluster.layout().log(host).join("draft"));
+        now.keys().filter(|it| !backup.contains_key(*it)).try_for_each(fs::remove_file).unwrap();
+        for (path, file @ (modified, bytes)) in &backup {
+            if now.get(path) != Some(file) {
+                fs::write(&draft, bytes).unwrap();
+                fs::File::open(&draft).unwrap().set_modified(*modified).unwrap();
+                fs::rename(&draft, path).unwrap();
+            }
+        }
+        fs::remove_file(cluster.marker(host).unwrap()).unwrap();
+    }
+    cluster.heal(off).unwrap();
+    cluster.heal(laggard).unwrap();
+    (0..4).for_each(|host| wait_until_it_says(&cluster, host, "it waits for an operator"));
+    // The segments no longer show it.
+    cluster.heal(cluster.apply(Fault::Kill, &restored).unwrap()).unwrap();
     (0..4).for_each(|host| wait_until_it_says(&cluster, host, "it waits for an operator"));
     assert!(cluster.try_deposit(0, &[0]).is_err());
 }

@@ -23,7 +23,17 @@ pub enum Identity {
     Copy,
 }
 
-pub fn read(log: &Path) -> io::Result<Identity> {
+/// To be called before anything writes to the log, which changes the times of its segments. For the same reason a
+/// copy's file is emptied, so that each later start finds a copy too, until [`note`]. That takes no room on the disk.
+pub fn examine(log: &Path) -> io::Result<Identity> {
+    let identity = read(log)?;
+    if identity == Identity::Copy {
+        fs::File::create(log.join(FILE))?.sync_all()?;
+    }
+    Ok(identity)
+}
+
+fn read(log: &Path) -> io::Result<Identity> {
     let noted_at = match fs::metadata(log.join(FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Identity::Unnoted),
         found => found?.modified()?,
@@ -83,7 +93,9 @@ mod tests {
         outwait_tick(directory.path());
         let mut shell = Command::new("sh");
         assert!(shell.args(["-ec", script]).current_dir(&directory).status().unwrap().success());
-        let found = read(log).unwrap();
+        let found = examine(log).unwrap();
+        fs::write(path(log, 1), "written by the start").unwrap();
+        assert_eq!(examine(log).unwrap(), found);
         note(log).unwrap();
         assert_eq!(read(log).unwrap(), Identity::Original);
         found
