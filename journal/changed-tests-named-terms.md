@@ -11,3 +11,9 @@ No limit, timing or assertion changed. Three stories need a call that names no t
 | the model's `counterexamples.rs` | printed anew | Its dice moved. Each earlier rule still has a seed, and five rules are new |
 
 One judge changed. `Rest` now counts [a learner's unapplied entries](bugs/judge-omits-a-learners-entries.md) as live. On a host without a learner its limit is the same.
+
+## The second reader's verdict
+All stand. The stories in protocol 12 keep their assertions, and a fleet runs that code until it is finalized. But the first one's successor covered only renewals, and missed [a call that names the new term at once](bugs/proof-of-a-call-passes-for-another-term.md). That has a story now.
+
+The judge was wrong. A learner cannot drop entries that it does not know to be committed, and it is dismissed after the grace period, so they are no leak. They count three times, like all that is live.
+The limit is looser only on a host that has a learner, and only by those entries. This rests on reading the code: the seed was not run again with the old judge.

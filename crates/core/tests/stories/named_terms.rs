@@ -4,7 +4,7 @@ use amalgam_core::Input;
 use amalgam_wire::{
     HostId, Reason,
     local::{Cancel, Notice},
-    peer::{Message, Suspect},
+    peer::{Message, Pong, Suspect},
 };
 
 use crate::{
@@ -216,4 +216,37 @@ fn a_crowd_that_has_lost_its_callee_has_that_deposed_once_the_ration_is_spent() 
     assert!(stage.counter(0, "declared_dead") < 135);
     let notices = std::iter::from_fn(|| stage.next(local));
     assert_eq!(notices.filter(|it| matches!(it, Notice::End(_))).count(), 200);
+}
+
+/// The callee has restarted, and so has forgotten that the call was cancelled. Its pong brings its new term without any
+/// news, so the root has logged nothing else. Then the proofs of the first history's entry arrive again.
+#[test]
+fn a_root_that_is_set_back_shows_no_reply_to_a_call_that_it_repeats_for_a_later_term() {
+    for cast in warm_casts() {
+        let [mut scene, snapshot] = [(); 2].map(|()| Scene::having_read_x(cast));
+        scene.stage.lose(|_, to, it| to == 0 && matches!(it, Message::Witnessed(_)));
+        scene.leave_call_in_hand(scene.y);
+        let proofs = scene.stage.lost.clone();
+        assert!(!proofs.is_empty());
+        scene.stage.deliver_lost();
+        scene.cancel();
+        scene.wait_for_abort(scene.x);
+        assert!(scene.wait_for_return(scene.reader).is_err());
+        scene.stage.restart(8);
+        scene.y = scene.server(8);
+        scene.write();
+
+        let open_term = scene.stage.host(8).replicas().won_term();
+        scene.stage.set_back(0, snapshot.stage);
+        scene
+            .stage
+            .lose(|from, to, it| (from == 0 || to == 0) && matches!(it, Message::Replica(_)));
+        scene.stage.input(0, Input::Message(8, Pong { sent_us: None, open_term }.into()));
+        let call = scene.leave_call_in_hand(scene.y);
+        scene.reply(scene.y, scene.txn, call);
+        for (from, to, proof) in proofs {
+            scene.stage.input(to, Input::Message(from, proof));
+        }
+        assert_ne!(scene.returned(scene.reader), Some(Ok(())), "the owner is shown a mix");
+    }
 }

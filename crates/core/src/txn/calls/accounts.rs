@@ -84,7 +84,11 @@ fn extend(chain: &mut CallChain, call: &Call) -> u32 {
     let head =
         [call.call.term, call.call.sequence, call.age, kind, redeems, call.service.len() as u64];
     let head = head.map(u64::to_le_bytes);
-    let parts = [head.as_flattened(), call.service.as_bytes(), &call.payload];
+    // A root logs this digest. The proof of a call for one term must not pass for that of the same call for a later
+    // term, in which the callee has forgotten that it was cancelled.
+    let term = call.callee_term.filter(|_| !planted!("named-term-unlogged")).map(u64::to_le_bytes);
+    let term = term.as_slice().as_flattened();
+    let parts = [head.as_flattened(), term, call.service.as_bytes(), &call.payload];
     (chain.last, chain.digest) =
         (call.call.sequence, parts.into_iter().fold(chain.digest, crc32c_append));
     chain.digest
