@@ -107,6 +107,7 @@ impl Quarantine {
         now: Time,
         cluster: &Cluster,
         replicas: &Replicas,
+        has_sent_to: impl Fn(HostId) -> bool,
         inputs: &mut Vec<Input>,
     ) -> Vec<HostId> {
         let is_plain = |input: &Input| match input {
@@ -114,7 +115,8 @@ impl Quarantine {
             other => !matches!(other, Input::LinkLost(_)),
         };
         if !inputs.iter().all(is_plain) {
-            mem::take(inputs).into_iter().for_each(|it| inputs.extend(self.screen(now, it)));
+            let arrived = mem::take(inputs).into_iter();
+            inputs.extend(arrived.filter_map(|it| self.screen(now, it, &has_sent_to)));
         }
         while !self.held.is_empty() && !self.release(inputs) {
             let is_wide_start =
@@ -141,7 +143,12 @@ impl Quarantine {
         Vec::new()
     }
 
-    fn screen(&mut self, now: Time, input: Input) -> Option<Input> {
+    fn screen(
+        &mut self,
+        now: Time,
+        input: Input,
+        has_sent_to: impl Fn(HostId) -> bool,
+    ) -> Option<Input> {
         match input {
             // These change nothing, and let `status` show why a host is stalled.
             Input::Message(_, Message::Asked(_) | Message::Answered(_)) => Some(input),
@@ -154,10 +161,12 @@ impl Quarantine {
             }
             // A decree breaks the link of whom it shuts out, and so drops what is held from there.
             Input::LinkLost(peer) => {
-                self.cleared.remove(&peer);
+                let was_used = self.cleared.remove(&peer) || has_sent_to(peer);
                 self.held.remove(&peer);
                 self.round.iter_mut().for_each(|round| round.note_link_lost(peer));
-                Some(input)
+                // An outsider may merely start a moment later. The core has lost nothing, and would take it to be down.
+                let is_asking_all = self.round.as_ref().is_some_and(|it| it.outsiders.is_some());
+                (was_used || !is_asking_all).then_some(input)
             }
             _ => Some(input),
         }
@@ -313,4 +322,19 @@ fn a_host_of_a_wide_fleet_asks_a_few_outsiders_from_all_over() {
     assert_eq!(outsiders(7, &[6, 7, 8, 9], (0..48).collect()).len(), 44);
     let asked = outsiders(7, &[6, 7, 8, 9], (0..404).collect());
     assert_eq!(Vec::from_iter(asked), [10, 60, 110, 160, 210, 260, 310, 360]);
+}
+
+#[test]
+fn the_core_hears_of_no_failed_dial_that_only_asked_an_outsider() {
+    let hears = |is_asking_all, has_sent, is_cleared: bool| {
+        let (mut quarantine, start) = (Quarantine::new(0), Time(0));
+        let round = quarantine.round.insert(Round::new(0, start, RETRY));
+        if is_asking_all {
+            round.want_all(start, [5].into());
+        }
+        quarantine.cleared.extend(is_cleared.then_some(5));
+        quarantine.screen(start, Input::LinkLost(5), |_| has_sent).is_some()
+    };
+    assert!(!hears(true, false, false));
+    assert!(hears(true, true, false) && hears(true, false, true) && hears(false, false, false));
 }

@@ -134,6 +134,7 @@ struct Peer {
     waits_for_dial: [bool; 3],
     inspect_from: Time,
     losses: u64,
+    has_had_messages: bool,
     queued: Queue,
 }
 
@@ -189,10 +190,16 @@ impl Links {
             Some(peer) => {
                 peer.need = peer.need.max(Need::of(&message));
                 peer.queued.push(&message);
+                peer.has_had_messages = true;
                 self.addressed.push(to);
             }
             None => turn.inputs.push(Input::LinkLost(to)),
         }
+    }
+
+    /// Whether the core has had any message for that peer in this run. One that is not in the map counts as such.
+    pub fn has_sent_to(&self, peer: HostId) -> bool {
+        self.peers.get(peer as usize).is_none_or(|it| it.has_had_messages)
     }
 
     pub fn accept(&mut self, turn: &mut Turn) -> io::Result<()> {

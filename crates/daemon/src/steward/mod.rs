@@ -191,9 +191,9 @@ impl Steward {
         self.ward_configs.flush(self.now);
         self.carry_out_orders(parts);
         let Parts { host, links, turn } = parts;
-        for peer in
-            self.quarantine.sift(turn.now, &self.config.cluster, host.replicas(), &mut turn.inputs)
-        {
+        let (cluster, inputs) = (&self.config.cluster, &mut turn.inputs);
+        let has_sent_to = |peer| links.has_sent_to(peer);
+        for peer in self.quarantine.sift(turn.now, cluster, host.replicas(), has_sent_to, inputs) {
             links.ask_for_decrees(peer);
         }
     }
