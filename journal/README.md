@@ -276,7 +276,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Calls name terms](calls-name-terms.md) | How does a failed host make less news? | One piece covers all the calls that it leaves unanswered |
 | [A host that cannot keep up](slow-hosts.md) | How does a slow machine stop setting the p99? | It gets less work and more patience, and a cutoff only once a queue stands |
 | [Busy hosts' links](busy-links.md) | Which helps a busy loop: pacing, or a thread for writes? | Pacing, once the loop waits for cores. The thread lost |
-| [Searching less](searching-less.md) | Which waits need no search? | Those at a lock that has not stood longer than usual |
+| [Searching less](searching-less.md) | Which waits need no search? | **Taken back.** A grace saved two thirds of the messages, and gained no commits |
 | [What a commit costs on a real machine](cpu-on-real-machines.md) | What can the code alone take off a host's loop? | 1 to 6%. A fifth of the load was the build without LTO |
 | [Cheaper connectors](cheaper-connectors.md) | What did Python and the proxy lose to the fixes? | Work in each call, of which a part is gone again |
 | Changed tests, of [lines](changed-tests-lines.md), [links](changed-tests-links.md), [slow hosts](changed-tests-slow-hosts.md) and [named terms](changed-tests-named-terms.md) | Is each as strict as before? | Each file says |

@@ -17,3 +17,7 @@ All stand. The stories in protocol 12 keep their assertions, and a fleet runs th
 
 The judge was wrong. A learner cannot drop entries that it does not know to be committed, and it is dismissed after the grace period, so they are no leak. They count three times, like all that is live.
 The limit is looser only on a host that has a learner, and only by those entries. This rests on reading the code: the seed was not run again with the old judge.
+
+## After the full run of the tests
+`a_crowd_whose_cancels_are_late_waits_for_them_and_makes_few_deaths_but_not_for_ever` is new, and failed in the stories' second run, with a patience of 250 ms. There the callee gives up on its root after 1.7 s and returns the calls, so only 179 of the 200 need a death.
+The story is about the wait of 2 s, and now sets the default patience, as some others do. Its assertions are unchanged. This has had no second reader.

@@ -395,6 +395,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [One rotten frame could cost a replica many records that were intact](hole-took-intact-records.md) | fixed |
 |  | [A host that was back from an outage could be called overloaded](host-that-is-back-passes-for-overloaded.md) | fixed |
 |  | [A host that was down during `fleet refound` opened a service with its superseded copy](host-that-missed-the-last-resort-opens-an-old-copy.md) | fixed |
+|  | [The first call to a host that had started a moment later failed](host-that-starts-later-counts-as-down.md) | fixed |
 |  | [After a pause, hot keys at their limit jammed for seconds in about one run of ten](hot-keys-jam-after-a-pause.md) | fixed |
 |  | [A change to the fleet froze a host whose disk hung](hung-disk-and-a-fleet-change-freeze-a-host.md) | fixed |
 | H2 | [One hung disk left transactions undecided for as long as it hung](hung-disk.md) | fixed |
@@ -590,6 +591,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If most hosts of a group set damaged logs aside at once, the group waits until files are mended by hand](logs-set-aside-together-wait.md) | fixed |
 |  | [The relay deletes events that a stream beyond a leaf node's link has lost](lone-nats-server-is-taken-to-have-the-stream.md) | fixed |
 |  | [After a very long field, a turn with a small input can allocate megabytes](long-field-costs-a-later-turn.md) | fixed |
+|  | [A store with over 32,000 tries in its lines lost its connection](long-line-disconnects-its-store.md) | fixed |
 |  | [A stall at hot keys can turn away owners that do not retry, if its backlog lasts for over a second, or if the keys are PostgreSQL's](long-stall-turns-owners-away.md) | fixed |
 |  | [When the round trip to a majority rose by 125 ms, almost nothing began for 20 s](longer-round-trip-stops-all-begins.md) | fixed |
 |  | [A sweep counted a knot again in each look, and turned its members away within the limit](looks-counted-the-same-waits-twice.md) | fixed |
@@ -932,6 +934,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If most of a group lose power within a second of a reader's commit, `outcome` says "aborted, or changed nothing"](power-loss-erases-a-readers-commit.md) | fixed |
 |  | [An owner or a handler that was set back with its machine could be shown a mix](processes-that-are-set-back.md) | fixed |
 |  | [The PostgreSQL adapter refuses a promoted synchronous standby as "ahead of its log", and leaves a confirmed commit prepared there.](promoted-standby-is-called-ahead.md) | fixed |
+|  | [A root that was rolled back could show its owner a mix, if it repeated a call for a later term](proof-of-a-call-passes-for-another-term.md) | fixed |
 |  | [`amalgam postgres` ignored SIGTERM](proxy-ignored-sigterm.md) | fixed |
 |  | [A client of the proxy got another's `lastval`](proxy-leaked-lastval.md) | fixed |
 |  | [The proxy lost some of a client's settings, and kept others too long](proxy-lost-settings.md) | fixed |
@@ -1091,6 +1094,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [At a key with a steady crowd, some owners ran out of patience while later ones committed](retries-starved-at-a-steady-key.md) | fixed |
 |  | [The retry of Rust's `transact` commits the lost update that its first try was vetoed for](retry-commits-the-race-of-futures.md) | fixed |
 |  | [The retry of a blocking Python owner commits the lost update of its one greenlet or thread](retry-loses-the-update-of-an-owners-greenlet.md) | fixed |
+|  | [A retry waited for many seconds at a free lock, behind owners that had given up](retry-waits-behind-owners-that-left.md) | fixed |
 |  | [An ASGI middleware that uses `transact` answers 500 for a transaction that has committed at its second try](retrying-middleware-fails-a-commit.md) | fixed |
 |  | [With six replicas, a second use of an added host's first disk beside two lost disks could lose commits](reused-founder-hides-lost-disks-of-six.md) | fixed |
 |  | [An owner can be handed the response of one run of a handler while another run commits](reverted-bearer-responds-twice.md) | fixed |
@@ -1111,6 +1115,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A rotation closed every host whose disk was full](rotation-closes-a-host-with-a-full-disk.md) | fixed |
 |  | [`rotate --authority` deleted the old key when only one host knew the new one](rotation-deletes-the-key-that-the-majority-needs.md) | fixed |
 |  | [A rotation that reached only a cut-off machine voided the certificate of its later replacement](rotation-voided-a-replacement.md) | fixed |
+|  | [Three logs of a group that were restored with rsync lost a commit unnoticed](rsync-restore-goes-unnoticed.md) | fixed |
 |  | [A Python transaction commits between two calls of one of its tasks](running-task-commits-half.md) | fixed |
 |  | [After the last resort, salvaged replicas destroyed the commits that it had given up](salvaged-commits-dropped-in-silence.md) | fixed |
 |  | [A salvaged replica could leave its disk full for ever](salvaged-replica-kept-its-disk-full.md) | fixed |

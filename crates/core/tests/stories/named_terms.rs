@@ -1,5 +1,7 @@
 //! Which aborts make no death: a call names its callee's term, and other deaths are rationed.
 
+use std::time::Duration;
+
 use amalgam_core::Input;
 use amalgam_wire::{
     HostId, Reason,
@@ -173,7 +175,8 @@ fn a_call_for_a_service_that_is_not_running_makes_no_death() {
 #[test]
 fn a_crowd_whose_cancels_are_late_waits_for_them_and_makes_few_deaths_but_not_for_ever() {
     for do_cancels_arrive in [true, false] {
-        let mut stage = Stage::new(64);
+        // With less patience the callee would give up first, and return the calls.
+        let mut stage = Stage::with(64, |config| config.patience = Duration::from_secs(1));
         let (owner, server) = (stage.owner(0), stage.server(32, "late"));
         let crowd = Vec::from_iter((0..200).map(|_| stage.begin(owner)));
         for &txn in &crowd {
