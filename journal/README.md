@@ -280,3 +280,4 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [What a commit costs on a real machine](cpu-on-real-machines.md) | What can the code alone take off a host's loop? | 1 to 6%. A fifth of the load was the build without LTO |
 | [Cheaper connectors](cheaper-connectors.md) | What did Python and the proxy lose to the fixes? | Work in each call, of which a part is gone again |
 | Changed tests, of [lines](changed-tests-lines.md), [links](changed-tests-links.md), [slow hosts](changed-tests-slow-hosts.md) and [named terms](changed-tests-named-terms.md) | Is each as strict as before? | Each file says |
+| [Other workloads, after the work on speed](other-workloads-after-speed.md) | Did anything get slower? | Readers, by 9% at p50, and probably large writes |
