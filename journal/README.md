@@ -270,8 +270,8 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 ## Speed after 0.4.0
 | entry | question | answer |
 | --- | --- | --- |
-| [Speed on 56 machines](speed-on-56-machines.md) | Where does the time go, and what did the changes gain together? | |
-| [Four hundred hosts, the third try](four-hundred-hosts-third.md) | Do they meet the target now? | |
+| [Speed on 56 machines](speed-on-56-machines.md) | Where does the time go, and what did the changes gain together? | Slow machines no longer cost seconds in short runs, and the mix spares its cool keys |
+| [Four hundred hosts, the third try](four-hundred-hosts-third.md) | Do they meet the target now? | No: p99 is 1.7 s, once two hosts stay past their capacity. Nine failures no longer jam them |
 | [Lines give way](giving-way.md) | How do keys past their limit spare the rest? | In a jam, a line invites a retry only when its lock falls free |
 | [Calls name terms](calls-name-terms.md) | How does a failed host make less news? | One piece covers all the calls that it leaves unanswered |
 | [A host that cannot keep up](slow-hosts.md) | How does a slow machine stop setting the p99? | It gets less work and more patience, and a cutoff only once a queue stands |

@@ -1,7 +1,7 @@
 # Four hundred hosts, the second try
 
 **The target is still missed.** With cool keys, 400 machines carried 60,000 a second for two minutes without a jam, and with the defaults everything committed. But p99 was 1.6 s, or 21 times the bare pattern's, and the standard mix did not hold.
-No history has a wrong answer. Three overloaded runs broke the promise of 5 s.
+No history has a wrong answer. Three overloaded runs broke the promise of 5 s. [A third try](four-hundred-hosts-third.md) followed.
 
 ## The questions
 [The first try](four-hundred-hosts.md) jammed whenever news of deaths swamped the hosts, and always with the standard mix. The cures that followed show nothing on one machine, since 64 hosts are too few for either jam.

@@ -41,6 +41,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | open |
+|  | [A host that stays past its capacity slows transactions that do not need it](one-full-host-slows-a-wide-fleet.md) | open |
 |  | [A replica may not rejoin after a second instance of its host has briefly run](outbid-guardian-waits-for-its-own-group.md) | open |
 |  | [A service without a standby that has outgrown its disk refuses all writes, and `status` does not show it](outgrown-service-is-not-shown.md) | open |
 |  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | open |
@@ -57,6 +58,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [With four replicas, a power loss that leaves one down stalls the other three](power-loss-with-a-host-down.md) | open |
 |  | [A host that first hits a disk quota during a burst of writes can stay full](quota-met-in-a-rush.md) | open |
 |  | [A raised disk quota can go unnoticed, and a store at its largest size can be refused for good](raised-quota-goes-unnoticed.md) | open |
+|  | [Readers are a little slower since the changes for slow hosts](readers-are-slower-than-before.md) | open |
 |  | [A read after an idle time waits for a force, as does a volatile server that is not a store](readers-force-by-default.md) | open |
 |  | [A rolled-back reader can still hear `committed` and then `failure`, if its group also loses power within a second, or it is a plan](readers-mark-is-lost.md) | open |
 |  | [With four replicas, a host that reboots or loses its disk beside a dead one waits for an operator](reboot-beside-a-dead-host-of-four.md) | open |

@@ -2,7 +2,7 @@
 state: open
 kind: delay
 note: >
-  Seen at 400 hosts and 60,000 a second, with the defaults.
+  Seen with 0.4.0 at 400 hosts and 60,000 a second. One later run did not jam, but could not be checked.
 ---
 # A fleet of hundreds can jam under full load when many hosts fail or starve at once
 
@@ -17,7 +17,8 @@ Probably what is left of [the storms of news](news-storm-jams-a-wide-fleet.md): 
 
 ## What has been done
 [Calls now name terms](../calls-name-terms.md), so a failed host makes one piece of news, and most other deaths are rationed. News also no longer costs each reply a second proof.
-Among 400 simulated hosts that left under a quarter of the deaths. Only real machines can show whether the jam is gone.
+Among 400 simulated hosts that left under a quarter of the deaths. On [384 machines](../four-hundred-hosts-third.md#while-nine-machines-fail), nine failures then made 875 deaths and no jam.
+The bug stays open until such a run has been checked, and one with 20,000 waits too.
 
 ## Tests
 `named_terms.rs` counts the deaths. None shows the jam: it needs hundreds of hosts at full load, of which a simulated second takes over two minutes.
