@@ -102,7 +102,7 @@ p99 includes those who needed a failed host. It was back under 250 ms seven seco
 
 ## What stands in the way
 1. **A busy host that loses 40% of its CPU still cannot keep up,** and one host in 384 is in over 1% of all transactions if it is a busy one. The tunnel and its kernel threads cost two and a half times what our loop does, so only fewer packets would help much. The code alone [has little to give](cpu-on-real-machines.md).
-2. **The harm spreads.** In the histories of ten birth machines, those who touched neither those hosts nor any of the five most frequent in the tail still had a p99 over 1 s. Transactions with only the coolest keys had 495 ms.
+2. **The harm spreads.** In the histories of ten birth machines, the 97% who touched neither of those hosts still had a p99 of 1.1 s. Transactions with only the coolest keys had 495 ms.
    We did not find the path. Locks are one candidate. Another is the cleaning of logs, which moved 26 records for each transaction, and which no run of 10 s reaches. We did not record when it began. [It is an open bug](bugs/one-full-host-slows-a-wide-fleet.md).
 3. **We had judged every change in runs of 10 s.** A host that is just past its capacity needs longer to show it, as [30 s on one machine](slow-hosts.md) had hinted.
 
